@@ -86,6 +86,9 @@ OTHER_BUCKETS: list[tuple[str, Callable[[int], Hashable]]] = [
 ]
 
 
+AS_ONE_SERIES = "(SELECT DISTINCT * EXCEPT (port) FROM t)"
+
+
 class Farm:
     """Devices that report often, seldom or on change, with outages, absent fields, dips and restarts."""
 
@@ -187,23 +190,36 @@ class Farm:
                     )
             columns = ["id", f"{key or 'NULL'} AS bucket", "count(*) AS n"]
             columns += [f"{call.sql()} AS c{n}" for n, call in enumerate(calls)]
-            sql = (
-                f"SELECT {', '.join(columns)} FROM {source} WHERE {' AND '.join(terms)} "
-                f"GROUP BY id{', bucket' if key else ''}"
-            )
-            reply = self.cluster.sql(self.db, sql)
-            if has_expired and b"which have expired" in reply.body:
-                assert reply.status == 400
-                continue
-            assert reply.status == 200, f"{sql}: {reply.body!r}"
-            got = {(row.get("id"), row.get("bucket")): row for row in reply.json()}
-            wanted = answer(rows, calls, bucket, start, stop)
-            assert (len(reply.json()), got.keys()) == (len(wanted), wanted.keys()), sql
-            for group, values in wanted.items():
-                names = ["n", *(f"c{n}" for n in range(count))]
-                ours = [got[group].get(name) for name in names]
-                assert all(map(close, ours, values)), f"{sql}: {group}: {ours} {values}"
-            answered += 1
+            readings = [(source, terms, rows)]
+            if "moved" in rows:
+                # Its series overlap, so it is followed only where the query makes one of them.
+                others = {name: own for name, own in rows.items() if name != "moved"}
+                readings = [(source, [*terms, "id IS DISTINCT FROM 'moved'"], others)]
+                readings += [(AS_ONE_SERIES, terms, rows)] if is_raw else []
+            for source, terms, rows in readings:
+                sql = (
+                    f"SELECT {', '.join(columns)} FROM {source} WHERE {' AND '.join(terms)} "
+                    f"GROUP BY id{', bucket' if key else ''}"
+                )
+                reply = self.cluster.sql(self.db, sql)
+                if has_expired and b"which have expired" in reply.body:
+                    assert reply.status == 400
+                    break
+                assert reply.status == 200, f"{sql}: {reply.body!r}"
+                got = {(row.get("id"), row.get("bucket")): row for row in reply.json()}
+                wanted = answer(rows, calls, bucket, start, stop)
+                assert (len(reply.json()), got.keys()) == (
+                    len(wanted),
+                    wanted.keys(),
+                ), sql
+                for group, values in wanted.items():
+                    names = ["n", *(f"c{n}" for n in range(count))]
+                    ours = [got[group].get(name) for name in names]
+                    assert all(map(close, ours, values)), (
+                        f"{sql}: {group}: {ours} {values}"
+                    )
+            else:
+                answered += 1
         return answered
 
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, RecordBatch, UInt32Array};
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{concat_batches, take};
-use arrow::datatypes::{Int64Type, SchemaRef};
+use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use datafusion::common::{Result, exec_err};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_expr::expressions::Column;
@@ -18,8 +18,9 @@ use windlass_scan::TimeBucket;
 
 use super::calendar::{Calendar, Numbers};
 use super::call::{Call, Total};
-use super::node::{Role, Spec};
+use super::node::{Role, Side, Spec};
 use super::piece::{Piece, Point, Rule, end_of};
+use super::series;
 use super::timetable::Periods;
 use crate::bins::{Stash, passes};
 use crate::operator::Batches;
@@ -104,6 +105,8 @@ struct Joiner {
     periods: Vec<usize>,
     /// By input and course.
     pieces: Vec<Vec<ArrayRef>>,
+    /// For each input after the first, the number of each row's series.
+    series: Vec<Vec<usize>>,
     /// Of all inputs, by device. The first `done` have been joined.
     places: Vec<Place>,
     done: usize,
@@ -167,11 +170,16 @@ impl Joiner {
         };
 
         let mut devices = Numbers::new(of_devices.iter().map(kind).collect())?;
-        let (mut places, mut pieces) = (Vec::new(), Vec::new());
+        let mut all_series = Numbers::new(vec![DataType::Utf8; spec.series])?;
+        let (mut places, mut pieces, mut series) = (Vec::new(), Vec::new(), Vec::new());
         for (input, rows) in (0..).zip(&inputs) {
             let (keys, points) = match input {
                 0 => (columns(rows, &of_devices), columns(rows, &of_courses)),
-                _ => (rows.columns()[..of_devices.len()].into(), rows.columns()[of_devices.len()..].into()),
+                _ => {
+                    let (keys, rest) = rows.columns().split_at(of_devices.len());
+                    series.push(all_series.of(&rest[..spec.series], rows.num_rows())?);
+                    (keys.into(), rest[spec.series..].into())
+                }
             };
             let numbers = (0..).zip(devices.of(&keys, rows.num_rows())?);
             places.extend(numbers.map(|(row, device)| Place { device: device as u32, input, row }));
@@ -202,6 +210,7 @@ impl Joiner {
             groups,
             periods,
             pieces,
+            series,
             places,
             done: 0,
             devices,
@@ -237,15 +246,20 @@ impl Joiner {
 
     /// Adds up one course of the device whose rows are at `places`.
     fn follow(&mut self, places: &[Place], course: usize, call: Call, output: &mut Output) -> Result<()> {
-        let (mut own, mut outside) = (Vec::new(), [Vec::new(), Vec::new()]);
+        let (mut own, mut ends, mut before, mut after) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for &Place { input, row, .. } in places {
             let lists = self.pieces[usize::from(input)][course].as_string::<i32>();
             let pieces =
                 Piece::list(if lists.is_valid(row as usize) { lists.value(row as usize) } else { "" });
             match usize::from(input).checked_sub(1) {
                 None => own.extend(pieces.map(|piece| (piece, self.periods[row as usize]))),
-                Some(side) => {
-                    outside[usize::from(self.spec.are_before[side])].extend(pieces.map(|it| it.first))
+                Some(at) => {
+                    let side = self.spec.sides[at];
+                    for Piece { first: point, .. } in pieces {
+                        ends.push((self.series[at][row as usize], side, point.0));
+                        before.extend((side == Side::Before).then_some(point));
+                        after.extend((side == Side::After).then_some(point));
+                    }
                 }
             }
         }
@@ -253,8 +267,8 @@ impl Joiner {
         if !own.is_sorted_by(|earlier, later| earlier.0.last.0 < later.0.first.0) {
             return Err(overlapping_series(call.course.name()).into());
         }
-        let [after, before] = outside;
         let (after, mut last) = (end_of(after, false)?, end_of(before, true)?);
+        series::check(&mut ends, [last, after].map(|it| Some(it?.0)), call.course)?;
         for &(piece, period) in &own {
             if let Some(last) = last {
                 self.share([last, piece.first], true, course, call, output)?;

@@ -7,21 +7,22 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, JoinType, Result, ScalarValue, exec_err, plan_err};
+use datafusion::common::{Column, JoinType, Result, ScalarValue, exec_err};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, Union, ident, lit, when};
 
 use super::covered::all_true;
-use super::picks::is_closed;
+use super::leaving::{self, guarded, left_out_unseen};
 use super::range::filtered;
-use super::trace::{Key, Rows, beneath, columns_of, is_of, named_within};
+use super::trace::{Key, Rows, beneath, columns_of, is_of};
+use crate::mend::unaliased;
 
 /// A plan that has the columns of the written one, and perhaps more. Its other parts are over those.
 pub(super) struct Kept {
     pub plan: LogicalPlan,
     /// The written plan gives the rows that pass all of these.
     pub tests: Vec<Expr>,
-    /// If a join was made an outer one: the field that it looks up, which tells a point from a row that lacks the state.
+    /// If the state may be NULL for having been left out: the field that it is made of or looked up by, which tells a point from a row that lacks the state.
     pub key: Option<Expr>,
 }
 
@@ -35,21 +36,20 @@ pub(super) struct Keeper {
 
 impl Keeper {
     /// `fields` are the columns of `rows` that the state is made of. `taken` are conditions from further up.
-    pub fn keep(&mut self, rows: &Rows, fields: &[Expr], mut taken: Vec<Expr>) -> Result<Kept> {
+    pub fn keep(&mut self, rows: &Rows, fields: &[Expr], taken: Vec<Expr>) -> Result<Kept> {
         let (plan, mut inputs) = (rows.plan, followed_inputs(rows, fields));
         match (plan, &mut inputs[..]) {
             (LogicalPlan::Filter(filter), [(below, fields)]) => {
-                let (tied, mut others) = (tied(rows, fields), Vec::new());
+                let (tied, mut own, mut others) = (tied(rows, fields), Vec::new(), Vec::new());
                 for term in split_conjunction(&filter.predicate) {
-                    if goes_by_state(term, rows, &tied)? { &mut taken } else { &mut others }
-                        .push(term.clone());
+                    leaving::sort(term, rows, &tied, [&mut own, &mut others])?;
                 }
-                let kept = self.keep(below, fields, taken)?;
+                let kept = self.keep(below, fields, [own, taken].concat())?;
                 Ok(Kept { plan: filtered(kept.plan, conjunction(others))?, ..kept })
             }
             (LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_), [(below, fields)]) => {
                 let kept = self.keep(below, fields, lowered(&taken, rows, below))?;
-                self.handed_up(kept, plan)
+                self.handed_up(kept, rows, below, fields)
             }
             (LogicalPlan::Union(union), all) if all.len() == union.inputs.len() => {
                 let each =
@@ -64,13 +64,27 @@ impl Keeper {
         }
     }
 
-    /// `step` over the rows of `kept`, with the columns that its tests need.
-    fn handed_up(&mut self, kept: Kept, step: &LogicalPlan) -> Result<Kept> {
-        let Kept { plan, mut tests, mut key } = kept;
+    /// The step of `rows` over those of `kept`, with the columns that its tests need. `fields` are those of `below`.
+    fn handed_up(&mut self, kept: Kept, rows: &Rows, below: &Rows, fields: &[Expr]) -> Result<Kept> {
+        let (Kept { plan, mut tests, mut key }, mut step) = (kept, rows.plan.clone());
+        if let (LogicalPlan::Projection(select), Some(test)) = (&mut step, all_of(&tests, &plan)?) {
+            // A reading that is left out still needs its time and its device.
+            for value in
+                select.expr.iter_mut().filter(|it| matches!(below.classify(unaliased(it)), Key::Field))
+            {
+                if let Some(safe) = guarded(unaliased(value), &test, plan.schema())? {
+                    key = key.or_else(|| {
+                        columns_of(value).filter(|it| fields.contains(it)).min_by_key(ToString::to_string)
+                    });
+                    let (table, name) = value.qualified_name();
+                    *value = safe.alias_qualified(table, name);
+                }
+            }
+        }
         let mut needed = Vec::from_iter(tests.iter().chain(&key).flat_map(columns_of));
         needed.sort_by_key(ToString::to_string);
         needed.dedup();
-        let (shown, plan) = match step {
+        let (shown, plan) = match &step {
             LogicalPlan::Projection(select) => {
                 let mut shown = Vec::from_iter(select.expr.iter().cloned().map(Expr::unalias));
                 needed.retain(|it| !shown.contains(it));
@@ -101,7 +115,7 @@ impl Keeper {
         let (passes, has_key) = (self.name(), self.name());
         let key = branches.iter().any(|it| it.key.is_some()).then(|| ident(&has_key));
         let alike = |(kept, written): (Kept, &Arc<LogicalPlan>)| {
-            let test = conjunction(kept.tests).unwrap_or(lit(true)).alias(&passes);
+            let test = all_of(&kept.tests, &kept.plan)?.unwrap_or(lit(true)).alias(&passes);
             let key = kept
                 .key
                 .map_or(Ok(lit(ScalarValue::Boolean(None))), |it| when(it.is_not_null(), lit(true)).end())?;
@@ -146,19 +160,20 @@ impl Keeper {
         let (tied, mut terms) = (tied(rows, fields), terms_of(join));
         let key = looked_up(rows, fields).filter(|_| join.join_type == JoinType::Inner);
         let Some(key) = key else {
-            let before = terms.len();
+            let mut ending = Vec::new();
             for term in
                 if join.join_type == JoinType::Inner { std::mem::take(&mut terms) } else { Vec::new() }
             {
-                match goes_by_state(&term, rows, &tied)? {
-                    true if is_of(&term, points.plan) => own.push(term),
-                    true => taken.push(term),
-                    false => terms.push(term),
-                }
+                leaving::sort(&term, rows, &tied, [&mut ending, &mut terms])?;
+            }
+            let is_unchanged = ending.is_empty();
+            for term in ending {
+                if is_of(&term, points.plan) { &mut own } else { &mut taken }.push(term);
             }
             let mut kept = self.keep(points, fields, own)?;
             kept.tests.extend(taken);
-            kept.plan = match terms.len() == before {
+            kept.key = kept.key.or_else(|| looked_up(rows, fields));
+            kept.plan = match is_unchanged {
                 true => with_input(rows.plan, points.plan, kept.plan)?,
                 false => with(kept.plan, register, JoinType::Inner, terms)?,
             };
@@ -169,7 +184,7 @@ impl Keeper {
             terms.into_iter().chain(taken).partition(|it| is_of(it, points.plan));
         let mut others = Vec::new();
         for term in of_points {
-            if goes_by_state(&term, rows, &tied)? { &mut own } else { &mut others }.push(term);
+            leaving::sort(&term, rows, &tied, [&mut own, &mut others])?;
         }
         let mut kept = self.keep(points, fields, own)?;
         // A device that the register knows nothing of stays out.
@@ -228,7 +243,7 @@ impl Keeper {
 
     /// Just the rows and columns of `written`. It fails at a point that those lack.
     pub fn checked(&mut self, kept: Kept, written: &Rows, fields: &[Expr]) -> Result<LogicalPlan> {
-        let Some(test) = conjunction(kept.tests) else { return Ok(kept.plan) };
+        let Some(test) = all_of(&kept.tests, &kept.plan)? else { return Ok(kept.plan) };
         self.has_checked = true;
         let lacks = fields.iter().cloned().chain(kept.key).map(Expr::is_null).fold(lit(true), Expr::and);
         // Within the check, so that the optimiser cannot test first.
@@ -240,6 +255,14 @@ impl Keeper {
         });
         LogicalPlanBuilder::new(filtered(kept.plan, Some(check))?).project(all_columns(written.plan))?.build()
     }
+}
+
+/// Whether a row of `plan` passes all `tests`, of which an earlier may guard a later one.
+pub(super) fn all_of(tests: &[Expr], plan: &LogicalPlan) -> Result<Option<Expr>> {
+    tests.iter().try_fold(None, |so_far: Option<Expr>, test| {
+        let Some(so_far) = so_far else { return Ok(Some(test.clone())) };
+        Ok(Some(guarded(test, &so_far, plan.schema())?.unwrap_or_else(|| so_far.and(test.clone()))))
+    })
 }
 
 /// The columns of `rows` whose values go by the state: those computed from its fields, or looked up by them.
@@ -297,26 +320,8 @@ fn key_among(rows: &Rows, points: &Rows, register: &LogicalPlan, tied: &[Expr]) 
     keys.into_iter().find(|it| applies && tied.contains(it))
 }
 
-/// Whether `term` treats all points of one device and state alike, and may leave some out. Any other only picks points.
-fn goes_by_state(term: &Expr, rows: &Rows, tied: &[Expr]) -> Result<bool> {
-    let names_state = columns_of(term).chain(named_within(term)).any(|it| tied.contains(&it));
-    if !names_state || term.contains_outer() && named_within(term).is_empty() {
-        return Ok(false);
-    } else if !is_closed(term) && is_of_state_and_device(term, rows, tied) {
-        return left_out_unseen();
-    }
-    Ok(is_closed(term) && is_of_state_and_device(term, rows, tied))
-}
-
 fn is_of_state_and_device(expr: &Expr, rows: &Rows, tied: &[Expr]) -> bool {
     columns_of(expr).all(|it| tied.contains(&it) || matches!(rows.classify(&it), Key::Device))
-}
-
-fn left_out_unseen<T>() -> Result<T> {
-    plan_err!(
-        "duration_in needs the points at which the value changes, so it cannot be filtered by a subquery on the field \
-         that it follows: use an inner join"
-    )
 }
 
 /// Whether more rows of `side` only add rows to the join's.

@@ -14,7 +14,7 @@
 //! A [`Piece`] sums up points that follow one another within one group. The bridge puts each device's pieces in order,
 //! shares what lies between them among the groups that it crosses, and adds a row for a group that has no point. The
 //! three aggregates are pushed down like any other, as scans that owners of every release answer alike: see
-//! `fetch::courses`.
+//! `fetch::courses`. Where a group may have several [`series`], two more find the first and the last point of each.
 
 mod branches;
 mod bridge;
@@ -24,12 +24,14 @@ mod covered;
 mod grid;
 mod hidden;
 mod kept;
+mod leaving;
 mod node;
 mod picks;
 mod piece;
 mod pieces;
 mod range;
 mod rewrite;
+mod series;
 mod states;
 mod timetable;
 mod trace;

@@ -28,13 +28,23 @@ pub(super) enum Role {
     Other(ScalarValue),
 }
 
+/// Of the range.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Side {
+    Before,
+    Within,
+    After,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Spec {
     pub roles: Vec<Role>,
     /// The width and the origin of buckets in which no time key changes.
     pub grid: Option<(i64, i64)>,
-    /// For each input after the first, whether it has the points before the range, or else those after it.
-    pub are_before: Vec<bool>,
+    /// For each input after the first, where its points are.
+    pub sides: Vec<Side>,
+    /// How many columns of those name a series of a device.
+    pub series: usize,
     pub timetables: Vec<Timetable>,
     pub now: i64,
 }
@@ -54,7 +64,7 @@ impl fmt::Display for Spec {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Bridge {
     /// The first has the columns of the result, with pieces in the place of each course. The others have those that name
-    /// a device, and a point for each course. All end with the listing of each timetable, and
+    /// a device and a series, and a point for each course. All end with the listing of each timetable, and
     /// the first and the last time of the range, which may be NULL.
     pub(super) inputs: Vec<LogicalPlan>,
     pub(super) spec: Arc<Spec>,

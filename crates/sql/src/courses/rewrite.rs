@@ -18,9 +18,10 @@ use super::branches::swaps_devices;
 use super::call::Call;
 use super::covered::Checks;
 use super::grid::{TimeKey, clock, finer, instant, replaced};
-use super::node::{Bridge, Role, Spec};
+use super::node::{Bridge, Role, Side, Spec};
 use super::picks::{is_blanked_by_time, keeps_one_state, own_conditions};
 use super::range::{Bound, Opener, Range, filtered, names};
+use super::series;
 use super::states::with_every_state;
 use super::timetable::Timetable;
 use super::trace::{Key, Rows, classify};
@@ -29,7 +30,7 @@ use crate::gapfill::Ends;
 use crate::mend::unaliased;
 use crate::push::Constants;
 
-/// A bridge has its input three times, so nested ones would grow exponentially.
+/// A bridge has its input up to five times, so nested ones would grow exponentially.
 const MAX_BRIDGES_BELOW: usize = 16;
 /// Buckets that are narrower than this many nanoseconds are too many to walk.
 const NARROWEST: i64 = 1000;
@@ -38,8 +39,9 @@ const NARROWEST: i64 = 1000;
 pub(crate) fn rewrite(plan: LogicalPlan, constants: Constants, reads_rollup: bool) -> Result<LogicalPlan> {
     let replace = &mut |node| match node {
         LogicalPlan::Aggregate(by) if by.aggr_expr.iter().any(|call| course_of(call).is_some()) => {
-            let time = Rewriter::new(&by, constants, reads_rollup)?.time;
-            let by = with_every_state(&by, &time, constants)?.unwrap_or(by);
+            let written = Rewriter::new(&by, constants, reads_rollup)?;
+            written.check_keys(&by)?;
+            let by = with_every_state(&by, &written.time, constants)?.unwrap_or(by);
             Rewriter::new(&by, constants, reads_rollup)?.plan(&by).map(Transformed::yes)
         }
         other => Ok(Transformed::no(other)),
@@ -58,6 +60,14 @@ fn empty_value(call: &Expr, schema: &DFSchema) -> Result<ScalarValue> {
         Expr::AggregateFunction(it) => it.func.default_value(&call.get_type(schema)?),
         _ => Ok(ScalarValue::Null),
     }
+}
+
+fn hides_changes(course: Course) -> Result<()> {
+    plan_err!(
+        "{} needs the points at which the value changes, so it cannot be filtered or grouped by a field or tag that it \
+         follows",
+        course.name()
+    )
 }
 
 struct Rewriter {
@@ -263,9 +273,12 @@ impl Rewriter {
             [only] => Some(only.clone()),
             both => Some([greatest, least][end](both.into())),
         });
+        let values = Vec::from_iter(self.calls.iter().map(|it| it.1.params.args[0].clone()));
+        let (points, series) =
+            series::named(&Rows::new(&by.input, &self.time, Vec::new()), &devices, &values)?;
         let input = |bounds: &[Bound], keys: &[Expr], aggregates: Vec<Expr>| {
             let are_known = conjunction(range.computed.iter().cloned().map(Expr::is_not_null));
-            let rows = Arc::new(filtered(self.opener.open(&by.input, &self.time, bounds)?.0, are_known)?);
+            let rows = Arc::new(filtered(self.opener.open(&points, &self.time, bounds)?.0, are_known)?);
             let groups = LogicalPlan::Aggregate(Aggregate::try_new(rows, keys.into(), aggregates)?);
             let ends = [(&from, "__from"), (&to, "__to")]
                 .map(|(end, name)| end.clone().unwrap_or(lit(ScalarValue::Int64(None))).alias(name));
@@ -280,14 +293,23 @@ impl Rewriter {
         let within: Vec<_> =
             within.flat_map(|(op, ends)| ends.into_iter().map(move |end| (op, end))).collect();
         let (mut inputs, mut sides) = (vec![input(&within, &by.group_expr, aggregates)?], Vec::new());
-        let before =
-            from.clone().map(|from| (true, [(Operator::Lt, from)].into_iter().chain(self.reach(range))));
-        let before = before.map(|(last, bounds)| (last, bounds.collect()));
-        let after = to.clone().filter(|_| self.looks_ahead()).map(|to| (false, vec![(Operator::Gt, to)]));
-        for (last, bounds) in before.into_iter().chain(after).filter(|_| !range.ends.known.is_empty()) {
+        let before = from.clone().map(|from| [(Operator::Lt, from)].into_iter().chain(self.reach(range)));
+        let before = before.map(|bounds| (Side::Before, true, bounds.collect()));
+        let after = to
+            .clone()
+            .filter(|_| self.looks_ahead())
+            .map(|to| (Side::After, false, vec![(Operator::Gt, to)]));
+        let spans = [false, true]
+            .map(|last| (Side::Within, last, within.clone()))
+            .into_iter()
+            .filter(|_| !series.is_empty());
+        let keys = [&devices[..], &series].concat();
+        for (side, last, bounds) in
+            before.into_iter().chain(after).chain(spans).filter(|_| !range.ends.known.is_empty())
+        {
             let points = (0..self.calls.len()).map(|index| self.aggregate(index, Want::End { last }, None));
-            inputs.push(input(&bounds, &devices, points.collect())?);
-            sides.push(last);
+            inputs.push(input(&bounds, &keys, points.collect())?);
+            sides.push(side);
         }
 
         let fields = by
@@ -296,7 +318,8 @@ impl Rewriter {
             .map(|(table, it)| (table.cloned(), Arc::new((**it).clone().with_nullable(true))));
         let schema = Arc::new(DFSchema::new_with_metadata(fields.collect(), by.schema.metadata().clone())?);
         let grid = grid.map(|grid| (grid.width, grid.origin));
-        let spec = Arc::new(Spec { roles, grid, timetables, are_before: sides, now: self.constants.now });
+        let spec =
+            Arc::new(Spec { roles, grid, timetables, sides, series: series.len(), now: self.constants.now });
         Ok(LogicalPlan::Extension(Extension { node: Arc::new(Bridge { inputs, spec, schema }) }))
     }
 
@@ -360,16 +383,16 @@ impl Rewriter {
             }
             let value = &params.args[0];
             let rows = Rows::new(&by.input, &self.time, Vec::from_iter(params.filter.as_deref().cloned()));
-            if keeps_one_state(value, &rows, self.constants)
-                || by.group_expr.iter().any(|key| names(key, value))
-            {
-                return plan_err!(
-                    "{name} needs the points at which the value changes, so it cannot be filtered or grouped by a \
-                     field or tag that it follows"
-                );
+            if keeps_one_state(value, &rows, self.constants) {
+                return hides_changes(call.course);
             }
         }
         Ok(())
+    }
+
+    fn check_keys(&self, by: &Aggregate) -> Result<()> {
+        let is_key = |value: &Expr| by.group_expr.iter().any(|key| names(key, value));
+        self.steps().find(|it| is_key(&it.1.params.args[0])).map_or(Ok(()), |it| hides_changes(it.0.course))
     }
 
     /// All calls share one range, so one would bridge the times that only it leaves out.

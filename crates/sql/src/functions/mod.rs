@@ -1,9 +1,11 @@
 //! The functions that Windlass adds to DataFusion's, or puts in their place.
 
 mod buckets;
+mod coalesce;
 mod floats;
 mod named_cast;
 mod oid;
+mod regexp_match;
 mod saved_as;
 mod selector;
 mod statistics;
@@ -19,6 +21,7 @@ use datafusion::functions_aggregate::variance::var_samp_udaf;
 use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
 pub(crate) use floats::between;
 pub(crate) use named_cast::NAMED_CAST;
+pub(crate) use regexp_match::function as regexp_match;
 pub(crate) use selector::Selector;
 pub(crate) use statistics::{Finish, finisher, merging_moments, statistic_named};
 pub(crate) use time::{bin_argument_types, converted, date_bin_wallclock, is_converted, tz};
@@ -31,7 +34,7 @@ pub(crate) fn scalar() -> Vec<Arc<ScalarUDF>> {
         .into_iter()
         .chain(crate::gapfill::markers())
         .chain(crate::guard::guarded_functions())
-        .chain([to_hex::function()])
+        .chain([to_hex::function(), coalesce::function()])
         .collect()
 }
 

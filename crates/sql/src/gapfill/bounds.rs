@@ -13,7 +13,7 @@ use super::implied::spelled_out;
 use super::rising::Rising;
 use super::twins::twins;
 use crate::courses::needs_match;
-use crate::mend::{is_by_the_clock, keeps_order};
+use crate::mend::{is_by_the_clock, keeps_order, reads_clock};
 use crate::push::{Constants, DAY, HOUR, times_that_pass};
 use crate::table::TIME_TYPE;
 
@@ -41,7 +41,9 @@ impl Search {
             Expr::ScalarFunction(call) if call.name() == "coalesce" => {
                 return Ends::hull(call.args.iter().map(|side| self.range(side, plan)));
             }
-            Expr::ScalarFunction(call) => keeps_order(call).map(|index| &call.args[index]),
+            Expr::ScalarFunction(call) => {
+                keeps_order(call).or(reads_clock(call)).map(|index| &call.args[index])
+            }
             Expr::Cast(cast) => Some(&*cast.expr),
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus, right }) if !left.any_column_refs() => {
                 Some(&**right)
@@ -73,6 +75,7 @@ impl Search {
         let (terms, otherwise) = match sum {
             Expr::BinaryExpr(it) => (vec![&*it.left, &*it.right], 0),
             Expr::ScalarFunction(call) if is_by_the_clock(sum) => (call.args.iter().collect(), 3 * HOUR),
+            Expr::ScalarFunction(call) if reads_clock(call).is_some() => return 3 * HOUR,
             _ => return 0,
         };
         let has_months = |term| matches!(self.constants.interval(term), Some(ScalarValue::IntervalMonthDayNano(Some(it))) if it.months != 0);

@@ -2,17 +2,19 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, JoinType, ScalarValue};
+use datafusion::common::{Column, DFSchema, JoinType, ScalarValue};
 use datafusion::logical_expr::{
     Between, BinaryExpr, Expr, ExprSchemable, FetchType, Join, LogicalPlan, LogicalPlanBuilder, Operator,
     binary_expr, lit, scalar_subquery,
 };
 
-use crate::mend::{is_by_the_clock, keeps_order};
+use crate::mend::{is_by_the_clock, is_epoch, keeps_order, reads_clock};
 use crate::push::{Constants, DAY};
 
 /// Times are searched up to this far from 1970, which leaves room to round them.
 const FURTHEST: i64 = 280 * 365 * DAY;
+/// How far apart two times may be that have one float of seconds.
+const FLOAT_NANOS: i64 = 256;
 
 /// A condition of `step` that passes the same rows, in which `times` are compared as they are.
 pub(super) fn spelled_out(
@@ -23,7 +25,8 @@ pub(super) fn spelled_out(
 ) -> Expr {
     let unrounded = |rounded: &Expr, op, bound: &Expr| {
         let time = Expr::Column(rounded_column(rounded).filter(|it| times.contains(it))?.clone());
-        Rounding { rounded, kind: time.get_type(step.schema()).ok()?, time, constants }.compared(op, bound)
+        Rounding { rounded, kind: time.get_type(step.schema()).ok()?, time, schema: step.schema(), constants }
+            .compared(op, bound)
     };
     let plain = |part: &Expr| match part {
         Expr::Column(column) if !times.contains(column) => of_only_row(column, step),
@@ -71,13 +74,19 @@ fn may_be_undercounted(plan: &LogicalPlan) -> bool {
     }
 }
 
-/// The column that `expr` rises with, by way of buckets, dates and zones.
+/// The column that `expr` rises with, by way of buckets, dates, zones and seconds.
 fn rounded_column(expr: &Expr) -> Option<&Column> {
     let inner = match expr {
         Expr::Cast(cast) if matches!(cast.field.data_type(), DataType::Date32 | DataType::Timestamp(..)) => {
             &cast.expr
         }
-        Expr::ScalarFunction(call) if !is_by_the_clock(expr) => &call.args[keeps_order(call)?],
+        Expr::ScalarFunction(call) if !is_by_the_clock(expr) => {
+            let counts_seconds = match (call.name(), &call.args[..]) {
+                ("date_part", [part, _]) => is_epoch(part).then_some(1),
+                (name, _) => (name == "to_unixtime").then_some(0),
+            };
+            &call.args[keeps_order(call).or(reads_clock(call)).or(counts_seconds)?]
+        }
         _ => return None,
     };
     inner.try_as_col().or_else(|| rounded_column(inner))
@@ -87,6 +96,7 @@ struct Rounding<'e> {
     rounded: &'e Expr,
     time: Expr,
     kind: DataType,
+    schema: &'e DFSchema,
     constants: Constants,
 }
 
@@ -120,6 +130,10 @@ impl Rounding<'_> {
             let middle = fails.midpoint(passes);
             *(if holds(middle)? { &mut passes } else { &mut fails }) = middle;
         }
-        Some(at(passes))
+        // A float of seconds takes the last nanoseconds before a bound for that.
+        let whole = passes + (-passes).rem_euclid(1000);
+        let is_coarse = whole - passes <= FLOAT_NANOS
+            && self.rounded.get_type(self.schema).is_ok_and(|it| it.is_floating());
+        Some(at(if is_coarse { whole } else { passes }))
     }
 }

@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast;
 
 use super::current::Query;
-use crate::mend::{BareNumeric, instant_field};
+use crate::mend::{BareNumeric, instant_field, of_series};
 use crate::parse::LATEST;
 use crate::push::Constants;
 use crate::session::Session;
@@ -87,11 +87,18 @@ impl ContextProvider for Names<'_> {
         let fold = |arg: Expr| {
             Constants { now: self.now }.value(&arg).map_or(arg, |value| Expr::Literal(value, None))
         };
+        let start = args.first().cloned().unwrap_or_default();
         let args: Vec<Expr> = args.into_iter().map(fold).collect();
         let rows = function.create_table_provider_with_args(TableFunctionArgs::new(&args, self.state))?;
         // The optimiser takes two scans of one name for the same rows.
         let call = TableReference::bare(format!("{name}({})", expr_vec_fmt!(args)));
-        Ok(Arc::new(Query(LogicalPlanBuilder::scan(call, provider_as_source(rows), None)?.build()?)))
+        let mut rows = LogicalPlanBuilder::scan(call, provider_as_source(rows), None)?;
+        let (table, field) = rows.schema().qualified_field(0);
+        if let Some(value) = of_series(Expr::Column((table, field).into()), field.data_type(), &start) {
+            let value = value.alias_qualified(table.cloned(), field.name());
+            rows = rows.project([value])?;
+        }
+        Ok(Arc::new(Query(rows.build()?)))
     }
 
     fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Result<Arc<dyn TableSource>> {

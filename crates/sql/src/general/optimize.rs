@@ -8,7 +8,7 @@ use datafusion::common::alias::AliasGenerator;
 use datafusion::common::tree_node::Transformed;
 use datafusion::config::ConfigOptions;
 use datafusion::execution::{FunctionRegistry, SessionState};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use crate::mend;
@@ -63,7 +63,19 @@ impl OptimizerRule for WhileWanted {
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         crate::guard::check()?;
+        if self.name() == "push_down_filter" && filters_a_total(&plan) {
+            return Ok(Transformed::no(plan));
+        }
         self.0.rewrite(plan, config)
+    }
+}
+
+/// The optimiser would push a condition that names no column below such an aggregate, which gives a row even of none.
+fn filters_a_total(plan: &LogicalPlan) -> bool {
+    let LogicalPlan::Filter(filter) = plan else { return false };
+    match &*filter.input {
+        LogicalPlan::Aggregate(by) => matches!(by.group_expr[..], [] | [Expr::GroupingSet(_), ..]),
+        below => filters_a_total(below),
     }
 }
 

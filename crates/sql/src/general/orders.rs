@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::config::ConfigOptions;
@@ -28,6 +29,7 @@ use crate::mend::{columns_of, unaliased};
 
 /// How the names of the added columns begin.
 const KEY: &str = "__order_";
+const GROUP: &str = "__group_";
 const NUMBER: &str = "__arrival_";
 
 pub(super) fn drop_unseen_sorts(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -95,6 +97,23 @@ fn with_order_stated(plan: LogicalPlan, is_seen: bool) -> Result<Transformed<Log
             let sorted = LogicalPlan::Sort(Sort { expr: keys, input: rows.into(), fetch: None });
             LogicalPlan::Projection(Projection::try_new(columns_of(&plan), sorted.into())?)
         }
+        LogicalPlan::Aggregate(ref by)
+            if by.aggr_expr.iter().any(takes_keys) && is_sorted(&by.input) && can_stream(&plan, by) =>
+        {
+            let (rows, keys) = with_keys(&by.input)?;
+            let named = |(at, key): (usize, &Expr)| unaliased(key).clone().alias(format!("{GROUP}{at}"));
+            let all =
+                columns_of(&rows).into_iter().chain(by.group_expr.iter().enumerate().map(named)).collect();
+            let rows = LogicalPlan::Projection(Projection::try_new(all, rows.into())?);
+            let groups = columns_of(&rows).split_off(rows.schema().fields().len() - by.group_expr.len());
+            let order = groups.iter().map(|it| it.clone().sort(true, false)).chain(keys).collect();
+            let groups = groups
+                .into_iter()
+                .zip(by.schema.columns())
+                .map(|(it, to)| it.alias_qualified(to.relation, to.name));
+            let sorted = LogicalPlan::Sort(Sort { expr: order, input: rows.into(), fetch: None });
+            LogicalPlan::Aggregate(Aggregate::try_new(sorted.into(), groups.collect(), by.aggr_expr.clone())?)
+        }
         // A correlated subquery is grouped by what it is matched on.
         LogicalPlan::Aggregate(by)
             if by.aggr_expr.iter().any(takes_keys)
@@ -126,6 +145,30 @@ fn with_order_stated(plan: LogicalPlan, is_seen: bool) -> Result<Transformed<Log
         }
         other => return Ok(Transformed::no(other)),
     }))
+}
+
+/// Whether `by`, over rows that are sorted by its keys, takes one group at a time as they come, and so never spills. That holds
+/// far less than a key beside each value does.
+fn can_stream(plan: &LogicalPlan, by: &Aggregate) -> bool {
+    // Floats and intervals are grouped by other values than they are sorted by, and gaps are found by the key as it is written.
+    let is_plain = |(key, field): (&Expr, &FieldRef)| {
+        let kind = field.data_type();
+        let is_special = |part: &Expr| {
+            Ok(matches!(part, Expr::GroupingSet(_))
+                || matches!(part, Expr::ScalarFunction(it) if it.name().ends_with("gapfill")))
+        };
+        (kind.is_string()
+            || kind.is_integer()
+            || matches!(kind, DataType::Boolean | DataType::Date32 | DataType::Timestamp(..)))
+            && matches!(key.exists(is_special), Ok(false))
+    };
+    let has_own_order = |call: &Expr| matches!(unaliased(call), Expr::AggregateFunction(it) if !it.params.order_by.is_empty());
+    by.schema.fields().len() == by.group_expr.len() + by.aggr_expr.len()
+        && !by.group_expr.is_empty()
+        && by.group_expr.iter().zip(by.schema.fields()).all(is_plain)
+        && !by.aggr_expr.iter().any(has_own_order)
+        && by.input.all_out_ref_exprs().is_empty()
+        && !has_subquery(plan)
 }
 
 /// `plan` with further columns at its end, and the keys over those that give its order. They are those of its sort, or
@@ -188,10 +231,14 @@ fn goes_by_arrival(call: &Expr) -> bool {
 /// DataFusion's own, which drop a sort unless an operator above it states a need for its order, after one that states
 /// it for the sorts that are left below aggregates and windows.
 pub(super) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    [Arc::new(KeepSorts) as _, Arc::new(super::joins::OneStreamEach) as _]
-        .into_iter()
-        .chain(PhysicalOptimizer::new().rules)
-        .collect()
+    [
+        Arc::new(KeepSorts) as _,
+        Arc::new(super::unique::ForgetUniqueness) as _,
+        Arc::new(super::joins::OneStreamEach) as _,
+    ]
+    .into_iter()
+    .chain(PhysicalOptimizer::new().rules)
+    .collect()
 }
 
 #[derive(Debug)]

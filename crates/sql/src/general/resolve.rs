@@ -16,7 +16,7 @@ use windlass_catalog::{Rollup, StoredView, TableSchema};
 
 use super::current::{self, Query};
 use super::places::{Growing, Growth, Places, Reliance, check_sets};
-use super::{Names, first_plan, hints, origins, scans, ties};
+use super::{Names, first_plan, hints, origins, scans, series, ties};
 use crate::assets::AssetSource;
 use crate::home::Home;
 use crate::parse::{Parsed, Survey, Tokens, with_series_named};
@@ -196,7 +196,7 @@ impl<'a> Resolver<'a> {
             schema,
             constants: session.admitted.constants,
             push_down: push_down || rollup.is_some(),
-            formulas: Formulas::at_owners_of(&*session.view, table),
+            formulas: Formulas::at_owners_of(&*session.view, table).into(),
             rollup,
         })
     }
@@ -284,16 +284,9 @@ impl Resolved<'_> {
             && let Some(named) = with_series_named(statement)
         {
             plan = first_plan(&named, &self.names).or(plan);
-        } else if let Some((named, alias)) = parsed.with_doubtful_series_named()
-            && first_plan(&named, &self.names).is_ok()
-        {
-            return Err(Error::Invalid(format!(
-                "in a subquery, either {alias} or value may be the series {alias}, and the other the outer row's: name \
-                 the series' column, as in AS {alias}(n)"
-            )));
         }
         match plan {
-            Ok(plan) => Ok(plan),
+            Ok(plan) => series::check_aliases(&plan, parsed, &self.names).map(|()| plan),
             Err(error) => Err(hints::explain(error, survey, &self.tables, home, session).await),
         }
     }

@@ -6,7 +6,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, internal_datafusion_err};
 use datafusion::logical_expr::utils::conjunction;
@@ -22,15 +22,17 @@ use super::{distinct, ends, latest, partial};
 use crate::fetch::Fetch;
 use crate::mend::unaliased;
 use crate::push::{Constants, Formulas, Order, Pick, Pusher, Wanted};
+use crate::table::data_type;
 
 /// One of the database's tables, as the planner sees it.
+#[derive(Clone)]
 pub(super) struct Source {
     pub table: Arc<TableSchema>,
     pub schema: SchemaRef,
     pub constants: Constants,
     /// False only for comparing answers: DataFusion then computes everything from whole rows.
     pub push_down: bool,
-    pub formulas: Formulas,
+    pub formulas: Arc<Formulas>,
     pub rollup: Option<RollupId>,
 }
 
@@ -237,6 +239,23 @@ pub(crate) fn names_field(scan: &TableScan, expr: &Expr) -> bool {
         Some(source.downcast_ref::<Source>()?.table.column(&column.name)?.kind != ColumnKind::Tag)
     };
     expr.column_refs().into_iter().any(|column| is_field(column) == Some(true))
+}
+
+/// `scan` with a column for each tag, and those, if it reads a time series.
+pub(crate) fn with_every_tag(scan: &TableScan) -> Result<Option<(LogicalPlan, Vec<Column>)>> {
+    let Some(source) = (&*scan.source as &dyn std::any::Any).downcast_ref::<Source>() else {
+        return Ok(None);
+    };
+    let tags = || source.table.columns().filter(|it| it.kind == ColumnKind::Tag).map(|it| it.name);
+    let unnamed = tags().filter(|name| source.schema.index_of(name).is_err());
+    let added = unnamed.map(|name| Arc::new(Field::new(name, data_type(ColumnKind::Tag), true)));
+    let schema = Schema::new(Vec::from_iter(source.schema.fields().iter().cloned().chain(added))).into();
+    let rows = LogicalPlanBuilder::scan(
+        scan.table_name.clone(),
+        Arc::new(Source { schema, ..source.clone() }),
+        None,
+    )?;
+    Ok(Some((rows.build()?, tags().map(|name| Column::new(Some(scan.table_name.clone()), name)).collect())))
 }
 
 /// A leaf of the plan that stands for one [`Fetch`].

@@ -17,7 +17,7 @@ use super::claim;
 use super::patterns::invoke_if_large;
 use super::size::{bytes, is_fixed, sizes};
 use super::slow::invoke_if_long;
-use crate::functions::to_char_functions;
+use crate::functions::{regexp_match, to_char_functions};
 
 /// How much larger than its arguments any function's result is taken to be, as when text is written in hex.
 const GROWTH: usize = 2;
@@ -26,7 +26,7 @@ const GROWTH: usize = 2;
 pub(crate) fn guarded_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     let families = [string::functions(), unicode::functions(), regex::functions(), encoding::functions()];
     let all = families.into_iter().flatten().chain(all_default_nested_functions()).chain(to_char_functions());
-    all.map(|inner| Arc::new(Guarded(inner).into()))
+    all.chain([regexp_match()]).map(|inner| Arc::new(Guarded(inner).into()))
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

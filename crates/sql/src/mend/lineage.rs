@@ -111,6 +111,8 @@ fn sources(expr: &Expr) -> Option<Vec<&Expr>> {
         Expr::Case(case) => {
             Some(case.when_then_expr.iter().map(|it| &*it.1).chain(case.else_expr.as_deref()).collect())
         }
+        // A bucket is not made of its origin.
+        Expr::ScalarFunction(call) if call.name().starts_with("date_bin") => Some(vec![call.args.get(1)?]),
         _ => Some(aggregate_call(expr)?.1.iter().collect()),
     }
 }

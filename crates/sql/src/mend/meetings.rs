@@ -97,12 +97,21 @@ pub(super) fn in_expr(expr: &Expr, schema: &DFSchema, meet: Rule) -> Result<Opti
         Expr::InSubquery(InSubquery { expr: value, subquery, .. })
         | Expr::SetComparison(SetComparison { expr: value, subquery, .. }) => {
             let rows = subquery.subquery.clone();
-            let Ok([mut column]) = <[Expr; 1]>::try_from(columns_of(&rows)) else { return Ok(None) };
-            let has_changed =
-                meet(Compared, vec![Operand::new(value, schema), Operand::of_side(&mut column, &rows)]);
-            if !matches!(column, Expr::Column(_)) {
-                let read = LogicalPlanBuilder::new_from_arc(rows).project([column.alias("__read")])?;
-                subquery.subquery = Arc::new(read.build()?);
+            let mut columns = columns_of(&rows);
+            // Two rows meet value by value.
+            let values = match (&mut **value, columns.len()) {
+                (only, 1) => std::slice::from_mut(only),
+                (Expr::ScalarFunction(row), width) if row.name() == "struct" && row.args.len() == width => {
+                    &mut row.args[..]
+                }
+                _ => return Ok(None),
+            };
+            let has_changed = values.iter_mut().zip(&mut columns).fold(false, |so_far, (value, column)| {
+                so_far | meet(Compared, vec![Operand::new(value, schema), Operand::of_side(column, &rows)])
+            });
+            if columns.iter().any(|it| !matches!(it, Expr::Column(_))) {
+                let named = (0..).zip(columns).map(|(at, it)| it.alias(format!("__read_{at}")));
+                subquery.subquery = Arc::new(LogicalPlanBuilder::new_from_arc(rows).project(named)?.build()?);
             }
             has_changed
         }

@@ -52,7 +52,7 @@ use arrow::datatypes::DataType;
 pub(crate) use comparisons::comparable;
 pub(crate) use correlated::narrow_joins;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
@@ -62,7 +62,7 @@ pub(crate) use elsewhere::{Elsewhere, of_picked as elsewhere};
 pub(crate) use integers::{CHECKED_PRODUCT, divisions};
 pub(crate) use intervals::parse as parse_interval;
 pub(crate) use kernel::kernel;
-pub(crate) use local::instant_field;
+pub(crate) use local::{instant_field, of_series};
 pub(crate) use long_numbers::spell as spell_long_number;
 pub(crate) use namesakes::tell_apart as tell_namesakes_apart;
 pub(crate) use numbers::BareNumeric;
@@ -73,7 +73,7 @@ pub(crate) use sets::{columns_of, is_set_operation};
 pub(crate) use sliding::Wrapped;
 pub(crate) use times::is_epoch;
 pub(crate) use using::{FILTERED, MERGED_KEYS, UsingJoins};
-pub(crate) use zones::{buckets_of_unit, is_by_the_clock, keeps_order};
+pub(crate) use zones::{buckets_of_unit, is_by_the_clock, keeps_order, reads_clock};
 
 use self::bound::Bound;
 use self::defaults::Quotes;
@@ -112,6 +112,7 @@ const AFTER_COERCION: &[Rule] = &[
     arrays::from_text,
     decimals::from_float,
     numbers::by_its_text,
+    rounding::by_shown_digits,
     patterns::with_every_field,
     intervals::from_text,
     intervals::picked,
@@ -333,12 +334,17 @@ pub(crate) fn unaliased(expr: &Expr) -> &Expr {
 }
 
 /// The calls that an aggregate or a window is to make, of which [`Self::add`] gives the columns.
-#[derive(Default)]
-struct Calls(Vec<Expr>);
+struct Calls(Vec<Expr>, DFSchemaRef);
 
 impl Calls {
     fn add(&mut self, call: Expr) -> Expr {
-        let name = format!("__call_{}", self.0.len());
+        // An earlier pass may have named some.
+        let mut names = (self.0.len()..).map(|number| format!("__call_{number}"));
+        let is_taken = |name: &String| {
+            self.1.has_column_with_unqualified_name(name)
+                || self.0.iter().any(|it| matches!(it, Expr::Alias(it) if it.name == *name))
+        };
+        let name = names.find(|name| !is_taken(name)).expect("numbers do not end");
         self.0.push(call.alias(&name));
         Expr::Column(Column::new_unqualified(name))
     }
@@ -355,7 +361,7 @@ fn replace_calls(
         LogicalPlan::Window(window) => (&window.input, &window.window_expr),
         _ => return Ok(Transformed::no(node)),
     };
-    let mut calls = Calls::default();
+    let mut calls = Calls(Vec::new(), node.schema().clone());
     let mut replace = |call: &Expr| {
         let replacement = replace(unaliased(call), input.schema(), &mut calls);
         calls.0.extend(replacement.is_none().then(|| call.clone()));

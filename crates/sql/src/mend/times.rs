@@ -191,8 +191,9 @@ pub(super) fn parts_of_duration(
     let ("date_part", [unit, span]) = (call.name(), &call.args[..]) else { return Ok(None) };
     let is_whole =
         |unit: &ScalarValue| ["epoch", "week"].iter().any(|it| unit.to_string().to_lowercase().contains(it));
+    let kind = type_of(span, schema);
     let is_difference =
-        matches!(type_of(span, schema), DataType::Duration(_)) || differences.gives(span, schema);
+        matches!(kind, DataType::Duration(_)) || is_interval(&kind) && differences.gives(span, schema);
     if !is_difference || unit.as_literal().is_some_and(is_whole) {
         return Ok(None);
     }

@@ -39,6 +39,15 @@ pub(crate) fn keeps_order(call: &ScalarFunction) -> Option<usize> {
     }
 }
 
+/// The same for a call that reads a zone's clock, which keeps the order of times except where that goes back.
+pub(crate) fn reads_clock(call: &ScalarFunction) -> Option<usize> {
+    match call.name() {
+        "to_local_time" => Some(0),
+        "timezone" => Some(1),
+        _ => None,
+    }
+}
+
 /// Whether `time` is a sum by a zone's clock, which keeps the order of times except around a change of that clock.
 pub(crate) fn is_by_the_clock(time: &Expr) -> bool {
     matches!(time, Expr::ScalarFunction(call) if call.name().starts_with(BY_THE_CLOCK))

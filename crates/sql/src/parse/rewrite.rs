@@ -88,6 +88,7 @@ impl VisitorMut for Rewriter<'_> {
         if self.outer_rows > 0 {
             super::series::name_in_subquery(query);
         }
+        flow(sorting::hide_keys(query, self.functions, &mut self.copies))?;
         sorting::in_order_by(query, self.functions);
         branches::tell_branches_apart(&mut query.body);
         spellings::keep_codes_in_values(&mut query.body);

@@ -5,12 +5,13 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     DataType, Expr, FunctionArg, FunctionArgExpr, Interval, Query, Statement, TableAlias,
-    TableAliasColumnDef, TableFactor, TimezoneInfo, Value, VisitMut, VisitorMut,
+    TableAliasColumnDef, TableFactor, TimezoneInfo, Value, VisitMut, Visitor, VisitorMut,
 };
 use windlass_base::HashSet;
 
+use super::names::aliases;
 use super::parameters::cast;
-use super::{Parsed, fold_case, last_part, walk_exprs, walk_mut};
+use super::{Parsed, fold_case, last_part, walk, walk_exprs, walk_mut};
 
 /// What the planner calls a series' column.
 const VALUE: &str = "value";
@@ -103,6 +104,30 @@ pub(super) fn name_in_subquery(query: &mut Query) {
 }
 
 impl Parsed {
+    /// Whether a subquery has `name` without a table before it.
+    pub fn has_bare_in_subquery(&self, name: &str) -> bool {
+        struct Finder<'a>(&'a str, usize);
+        impl Visitor for Finder<'_> {
+            type Break = ();
+
+            fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+                self.1 += 1;
+                ControlFlow::Continue(())
+            }
+
+            fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+                self.1 -= 1;
+                ControlFlow::Continue(())
+            }
+
+            fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+                let is_it = self.1 > 1 && matches!(expr, Expr::Identifier(it) if fold_case(it) == self.0);
+                if is_it { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            }
+        }
+        walk(&self.statement, &mut Finder(name, 0)).is_break()
+    }
+
     /// Its statement with those named too whose subqueries have a bare `value`, and one of them. If that can be planned as well,
     /// either word may be the series or the outer row's.
     pub fn with_doubtful_series_named(&self) -> Option<(Statement, String)> {
@@ -151,11 +176,13 @@ fn name_used(query: &mut Query, beside_value: bool) -> Option<String> {
         });
         ControlFlow::Continue(())
     });
+    let results = query.body.as_select().map_or_else(Vec::new, |it| aliases(&it.projection));
     let (has, mut named) =
         (|table: Option<&String>, name: &str| columns.contains(&(table.cloned(), name.into())), None);
     each_alias(query, |alias, has_value, depth| {
         let name = fold_case(&alias.name);
-        let is_called_value = has_value && (has(Some(&name), VALUE) || !beside_value && has(None, VALUE));
+        let is_called_value = has_value
+            && (has(Some(&name), VALUE) || has(None, VALUE) && (!beside_value || results.contains(&name)));
         if depth == 1
             && (has(None, &name) || has(Some(&name), &name))
             && !is_called_value

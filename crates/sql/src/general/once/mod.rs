@@ -46,7 +46,7 @@ pub(super) fn finished(
         let mut replace =
             |found: Step| if found == step { table.read(&found.plan).map(Some) } else { Ok(None) };
         for (name, plan) in &mut plans {
-            *plan = Walk::new(named, name).steps(std::mem::take(plan), &mut replace)?;
+            *plan = Walk::new(named, name).below(std::mem::take(plan), &mut replace)?;
         }
         plans.push((Some(step.name), step.plan));
     }
@@ -87,7 +87,7 @@ fn linked(mut done: Vec<(LogicalPlan, Vec<usize>)>) -> Result<LogicalPlan> {
 /// One that may differ between runs. Its copies are equal, and those that are only spelled alike are not.
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Step {
-    /// Of the innermost `WITH` query or view that it is in.
+    /// Of the innermost `WITH` query or view that it is in, without its schema.
     name: String,
     plan: LogicalPlan,
     /// How many equal ones that has before it.
@@ -113,7 +113,7 @@ fn largest_repeated(
         Ok(None)
     };
     for (name, plan) in plans {
-        Walk::new(named, name).steps(plan.clone(), &mut count)?;
+        Walk::new(named, name).below(plan.clone(), &mut count)?;
     }
     Ok(largest.map(|it| it.1))
 }
@@ -152,7 +152,7 @@ impl<'a> Walk<'a> {
         if let LogicalPlan::SubqueryAlias(it) = &plan
             && self.named.contains(it.alias.table())
         {
-            return Self::new(self.named, &Some(it.alias.to_string())).below(plan, replace);
+            return Self::new(self.named, &Some(it.alias.table().into())).below(plan, replace);
         }
         if let Some(name) = self.name.clone().filter(|_| may_differ(&plan)) {
             let twins = self.seen.iter().filter(|it| **it == plan).count();

@@ -12,14 +12,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, DataFusionError, Result};
+use datafusion::common::{DFSchema, DataFusionError, Result, plan_err};
 use datafusion::functions::datetime::to_local_time;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 
 use self::dates::{on_clock, with_columns_wanted};
 pub(super) use self::origins::Outer;
-pub(crate) use self::origins::instant_field;
 use self::origins::{Kind, Scope};
+pub(crate) use self::origins::{instant_field, of_series};
 use super::comparisons::compares;
 use super::meetings::{self, Operand, Purpose};
 use super::{apply, subquery_of, type_of, with_arguments};
@@ -65,7 +65,7 @@ fn in_expr(expr: &Expr, scope: &Scope) -> Result<Option<Expr>> {
         Expr::BinaryExpr(it) if !compares(it.op) => Ok(None),
         Expr::ScalarFunction(call) if meetings::first_choice(call.name()).is_none() => Ok(None),
         Expr::Alias(_) => Ok(None),
-        _ if subquery_of(expr).is_some() || has_zoned_operand(expr, schema) => {
+        _ if subquery_of(expr).is_some() || has_local_operand(expr, schema) => {
             let failure = RefCell::new(None);
             let read = meetings::in_expr(expr, schema, &mut |purpose, operands| {
                 or_fail(meet(purpose, operands, scope), &failure)
@@ -87,7 +87,14 @@ fn at_time_zone(call: &Expr, zone: &Expr, time: &Expr, scope: &Scope) -> Option<
 
 /// The rule for values that meet. Says whether it has changed any.
 fn meet(purpose: Purpose, mut operands: Vec<Operand>, scope: &Scope) -> Result<bool> {
-    if !operands.iter().any(|it| is_zoned(&it.kind)) {
+    let has = |is_such: fn(&DataType) -> bool| operands.iter().any(|it| is_such(&it.kind));
+    // The number would count days from 1970.
+    if has(|it| *it == DataType::Date32) && has(DataType::is_numeric) {
+        return plan_err!(
+            "a date cannot be compared with a number: put a date in quotes, as in '2025-03-01'"
+        );
+    }
+    if !has(is_zoned) {
         return Ok(false);
     }
     let is = |kind, it: &Operand| scope.of_operand(it, |scope| scope.is(kind, it.value));
@@ -137,10 +144,12 @@ fn zone_of(kind: &DataType) -> Option<Arc<str>> {
     zone.clone().filter(|it| !["UTC", "+00:00"].contains(&&**it))
 }
 
-fn has_zoned_operand(expr: &Expr, schema: &DFSchema) -> bool {
+/// Whether it has a date or a time in a zone.
+fn has_local_operand(expr: &Expr, schema: &DFSchema) -> bool {
     let mut found = false;
     _ = expr.apply_children(|operand| {
-        found = found || is_zoned(&type_of(operand, schema));
+        found =
+            found || matches!(type_of(operand, schema), DataType::Date32 | DataType::Timestamp(_, Some(_)));
         Ok(TreeNodeRecursion::Continue)
     });
     found

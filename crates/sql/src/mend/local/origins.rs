@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast};
 use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
@@ -13,14 +13,39 @@ use windlass_base::HashSet;
 
 use super::is_zoned;
 use crate::functions::is_converted;
+use crate::mend::bound::marked;
 use crate::mend::lineage::Origin;
 use crate::mend::meetings::Operand;
 use crate::mend::times::FINER;
 use crate::mend::type_of;
 use crate::mend::zones::has_offset;
+use crate::push::{Constants, DAY};
 
 /// Names the casts to `timestamptz`, whose type has no zone.
 const INSTANT: &str = "instant";
+/// Names the cast by which a series of times says that it began at a date.
+const DATED: &str = "dated";
+
+/// The column of a series from `start`, as a value that shows how it came about.
+pub(crate) fn of_series(column: Expr, kind: &DataType, start: &Expr) -> Option<Expr> {
+    let (outer, is_plain) = (Outer::default(), matches!(kind, DataType::Timestamp(_, None)));
+    let scope = Scope::new(&[], &outer);
+    let is_dated =
+        scope.is(Kind::Dated, start) && !scope.is(Kind::Utc, start) && !scope.is(Kind::Written, start);
+    let name = if is_dated { Some(DATED) } else { scope.is(Kind::Instant, start).then_some(INSTANT) };
+    let field = Field::new(name.filter(|_| is_plain)?, kind.clone(), true);
+    Some(Expr::Cast(Cast::new_from_field(column.into(), field.into())))
+}
+
+/// The values of a list are of the kinds that they had before.
+fn item(kind: &DataType) -> &DataType {
+    match kind {
+        DataType::List(field) | DataType::LargeList(field) | DataType::FixedSizeList(field, _) => {
+            item(field.data_type())
+        }
+        other => other,
+    }
+}
 
 /// What a cast to `written` is planned with, if that is `timestamptz`.
 pub(crate) fn instant_field(written: &ast::DataType) -> Option<FieldRef> {
@@ -42,7 +67,7 @@ pub(crate) fn instant_field(written: &ast::DataType) -> Option<FieldRef> {
 pub(super) enum Kind {
     /// A date, or a time without a zone that is made of one.
     Dated,
-    /// A `TIMESTAMP '…'` without an offset, or a time of a series.
+    /// A `TIMESTAMP '…'` without an offset, a bound one, or a time of a series from such a one.
     Written,
     /// Any other time without a zone, such as `time`. The next two are among these.
     Utc,
@@ -61,13 +86,16 @@ const KINDS: [Kind; 7] =
 
 impl Kind {
     fn origin(self) -> Origin<'static> {
-        let is_plain = |kind: &DataType| matches!(kind, DataType::Timestamp(_, None));
+        let is_plain = |kind: &DataType| matches!(item(kind), DataType::Timestamp(_, None));
+        let is_zoned = |kind: &DataType| is_zoned(item(kind));
         let is_part = |kind: &DataType| {
-            matches!(kind, DataType::Timestamp(_, None) | DataType::Date32 | DataType::Time64(_))
+            matches!(item(kind), DataType::Timestamp(_, None) | DataType::Date32 | DataType::Time64(_))
         };
         let presumes = &|_: &Column, _: &Field| false;
         match self {
-            Self::Dated => Origin { holds: is_part, makes: makes_dated, presumes },
+            Self::Dated => {
+                Origin { holds: is_part, makes: |it, schema| is_source(it, schema, &[Self::Dated]), presumes }
+            }
             Self::Written => Origin {
                 holds: is_plain,
                 makes: |it, schema| is_source(it, schema, &[Self::Written]),
@@ -107,14 +135,17 @@ impl Kind {
 
 /// Whether `expr` is a source of one of `kinds`, or `None` if it only passes its operands on. It has no zone.
 fn is_source(expr: &Expr, schema: &DFSchema, kinds: &[Kind]) -> Option<bool> {
-    let is_passed_on =
-        |operand: &Expr| matches!(type_of(operand, schema), DataType::Timestamp(_, None) | DataType::Date32);
-    let kind = match (expr, type_of(expr, schema)) {
+    let is_passed_on = |operand: &Expr| {
+        matches!(item(&type_of(operand, schema)), DataType::Timestamp(_, None) | DataType::Date32)
+    };
+    let kind = match (expr, item(&type_of(expr, schema))) {
+        (_, DataType::Timestamp(..)) if marked(expr).is_some() => Kind::Written,
         (_, DataType::Date32) if is_epoch(expr) => Kind::Utc,
         (_, DataType::Date32) => Kind::Dated,
         (Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }), kind) => {
             match expr.as_literal().and_then(|it| it.try_as_str()?) {
                 _ if field.name() == INSTANT => Kind::Instant,
+                _ if field.name() == DATED => Kind::Dated,
                 _ if is_passed_on(expr) => return None,
                 _ if matches!(kind, DataType::Time64(_)) => return Some(false),
                 Some(text) if !has_offset(text) => Kind::Written,
@@ -144,19 +175,16 @@ pub(super) fn is_epoch(date: &Expr) -> bool {
     matches!(date, Expr::Cast(it) if it.expr.as_literal().and_then(|it| it.try_as_str()?) == Some("1970-01-01"))
 }
 
-fn makes_dated(expr: &Expr, schema: &DFSchema) -> Option<bool> {
-    match expr {
-        // A bucket is not made of its origin.
-        Expr::ScalarFunction(call) if call.name().starts_with("date_bin") && call.args.len() == 3 => {
-            Some(type_of(&call.args[1], schema) == DataType::Date32)
-        }
-        _ => is_source(expr, schema, &[Kind::Dated]),
-    }
-}
-
 fn makes_instant(expr: &Expr, schema: &DFSchema) -> Option<bool> {
     match expr {
         Expr::Cast(it) if it.field.name() != FINER => Some(it.field.name() == INSTANT),
+        // PostgreSQL gives a bucket the type of its origin.
+        Expr::ScalarFunction(call)
+            if let (true, [_, _, origin]) = (call.name().starts_with("date_bin"), &call.args[..])
+                && Kind::Instant.origin().gives(origin, schema, &|_| false) =>
+        {
+            Some(true)
+        }
         _ => is_source(expr, schema, &[Kind::Instant]),
     }
 }
@@ -170,11 +198,17 @@ fn makes_converted(expr: &Expr, _: &DFSchema) -> Option<bool> {
 
 fn makes_binned(expr: &Expr, schema: &DFSchema) -> Option<bool> {
     let Expr::ScalarFunction(call) = expr else { return None };
-    let is_local = |kind: DataType| kind.is_string() || is_zoned(&kind);
+    // Whichever day `now()` is on, a midnight stays one.
+    let constants = Constants { now: 0 };
+    let is_local = |origin: &Expr| {
+        let (kind, width) = (type_of(origin, schema), constants.interval(&call.args[0]));
+        let makes_days =
+            matches!(width, Some(ScalarValue::IntervalMonthDayNano(Some(it))) if it.nanoseconds % DAY == 0);
+        (kind.is_string() || is_zoned(&kind))
+            && !(makes_days && constants.time(origin).is_some_and(|it| it % DAY == 0))
+    };
     match call.name() {
-        "date_bin" | "date_bin_gapfill" => {
-            Some(!call.args.get(2).is_some_and(|it| is_local(type_of(it, schema))))
-        }
+        "date_bin" | "date_bin_gapfill" => Some(!call.args.get(2).is_some_and(is_local)),
         "date_trunc" | "date_bin_wallclock" | "date_bin_wallclock_gapfill" => Some(false),
         _ => None,
     }

@@ -1,5 +1,7 @@
 //! Keys of `ORDER BY` that the planner would take for the wrong column, or not find.
 
+mod hidden;
+
 use datafusion::common::JoinType;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
@@ -7,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
     TableWithJoins, Value,
 };
 
+pub(super) use self::hidden::hide_keys;
 use super::casts::name_cast;
 use super::fold_case;
 use super::names::{aliases, is_aggregate, is_column, items, name_of, only_table, own_exprs, qualify};
