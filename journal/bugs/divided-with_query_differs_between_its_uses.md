@@ -10,6 +10,6 @@ Found by an independent tester of 0.9.0.
 
 **Attempts.** DataFusion's `AS MATERIALIZED` was read and not used: it hides the query from the rules that follow times and ranges down a plan, and takes no condition from its uses.
 
-**Cost.** Such a step is computed in full before its first row is used. It takes only the conditions that compare a column with constants at every use, as alternatives and as one range, and a join no longer narrows it. It runs once where it ran twice.
+**Cost.** Such a step is computed in full before its first row is used. It takes the uses' conditions as alternatives and as one range, and a join no longer narrows it. It runs once where it ran twice.
 
 **Test.** `tests/bugs/divided/bug_with_query_differs_between_its_uses.py`. `tests/clients/test_thresholds.py` finds it too, in a build without the fix.

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use parking_lot::Mutex;
 use windlass_base::ColumnKind;
 use windlass_catalog::TableSchema;
@@ -131,11 +131,6 @@ impl Pusher<'_> {
                         Operation::Power
                     }
                     ("round", [_]) => Operation::Round,
-                    ("round", [value, Expr::Literal(ScalarValue::Int32(Some(places @ -15..=15)), _)]) => {
-                        let scale = lit(10f64.powi(*places));
-                        self.add_operation(Operation::Round, &[&(value.clone() * scale.clone())], steps)?;
-                        return self.add_operation(Operation::Divide, &[&scale], steps);
-                    }
                     ("sqrt", [value]) if is_never_negative(value) => Operation::Root,
                     _ => return None,
                 };

@@ -189,7 +189,12 @@ async fn other_forms_of_a_call() {
             ),
             "240.0|\"\"",
         ),
-        (format!("SELECT count(*), {BOTH} FROM m WHERE date_part('year', time) = 1999 AND {RANGE}"), "0,,"),
+        (
+            format!(
+                "SELECT count(*), {BOTH} FROM m WHERE date_part('year', time) = 1999 AND {RANGE} AND id = 'a'"
+            ),
+            "0,,",
+        ),
         (format!("SELECT count(*), {BOTH} FROM m WHERE {RANGE} AND id = 'b'"), "0,,240.0"),
         (format!("SELECT increase(kwh) FILTER (WHERE id = 'a') FROM m WHERE {RANGE}"), "240.0"),
         (

@@ -131,9 +131,14 @@ async fn courses_and_top_lists_of_formulas() {
     ] {
         for keys in ["id", "site", "id, date_bin('7 minutes', time)"] {
             for range in ["true", "time >= '2025-03-01T00:03:30' AND time < '2025-03-01T00:21:00'"] {
-                let sql = format!(
-                    "SELECT {keys}, round({call} + 0.00012345, 5) FROM t WHERE {range} GROUP BY {keys} ORDER BY {keys}"
-                );
+                let of = |devices: &str| {
+                    format!(
+                        "SELECT {keys}, round({call} + 0.00012345, 5) FROM t WHERE {range} AND {devices} GROUP BY {keys} ORDER BY {keys}"
+                    )
+                };
+                // Each site has two devices, whose series overlap.
+                assert_eq!(compare(&database, &of("true")).await.0.is_none(), keys == "site");
+                let sql = of(if keys == "site" { "id < 'd3'" } else { "true" });
                 let (answer, used) = compare(&database, &sql).await;
                 assert!(answer.is_some() && used[3], "{sql}");
             }

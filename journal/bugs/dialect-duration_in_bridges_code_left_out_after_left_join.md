@@ -4,8 +4,10 @@ Found by an independent tester of 0.9.0.
 
 **How it showed.** A code that the register lacks ends a state after `JOIN`, but counts as running time after `LEFT JOIN … WHERE`, which gives the very same rows.
 
-**Cause, as the tester read it.** crates/sql/src/courses/kept.rs, `Keeper::joined`, notes the looked-up field as `key` only for an inner join. Without it, `with_every_state` takes the NULL from the register for a row that lacks the field, and so for no point.
+**Cause.** The field that looks the state up was noted only for an inner join.
 
-**Attempts.** None yet.
+**Fix.** It is noted for any join.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/dialect/bug_duration_in_bridges_code_left_out_after_left_join.py`.

@@ -1,11 +1,0 @@
-# Coalesce of a time and text is refused
-
-Found by an independent tester of 0.9.0.
-
-**How it showed.** `coalesce(valid_to, '2100-01-01')` gets 400 with "Expect to get struct", for dates, times and zoned times alike.
-
-**Cause, as the tester read it.** a guess. DataFusion's `coalesce` finds no common type of a time and text while the statement is planned, before `mend` can type the text.
-
-**Attempts.** None yet.
-
-**Test.** `tests/bugs/dialect/bug_coalesce_of_a_time_and_text_is_refused.py`.

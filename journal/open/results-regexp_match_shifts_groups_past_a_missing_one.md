@@ -1,11 +1,0 @@
-# Regexp match shifts groups past a missing one
-
-Found by an independent tester of clients.
-
-**How it showed.** `regexp_match` leaves out a group that took no part in the match, so the later ones move up, and a device's number is given as its site.
-
-**Cause, as the tester read it.** Arrow's kernel `regexp_match` flattens the captures, which passes over those that are `None`.
-
-**Attempts.** None yet.
-
-**Test.** `tests/bugs/results/bug_regexp_match_shifts_groups_past_a_missing_one.py`.
