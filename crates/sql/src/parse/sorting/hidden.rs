@@ -32,7 +32,7 @@ pub(in crate::parse) fn hide_keys(
         match namesakes.meant_by(key, select) {
             Some(value) => hide(key, copies.of(value)?),
             // A cast that is sorted by is found as it is.
-            None if namesakes.casts.iter().any(|it| *it == *key) => {}
+            None if namesakes.casts.contains(key) => {}
             None => own_exprs(key, |part| {
                 if select.distinct.is_none() && namesakes.has_cast_of(part) {
                     hide(part, part.clone());
