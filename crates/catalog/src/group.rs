@@ -3,10 +3,11 @@
 //! A group is held as a [`Token`] whose hash comes from its name, and is the hash of no secret. So a drop takes its grants back,
 //! an undrop returns them, and its removal goes ahead to a standby, all as for a token.
 
+use windlass_base::DatabaseId;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::names::check_length;
-use crate::records::GROUP;
+use crate::records::{CLAIMS, GROUP, SIGNED_BATCHES};
 use crate::{Catalog, Change, Grant, Refusal, Terms, Token, TokenHash};
 
 /// The most groups that a cluster may have, since every checkpoint's root carries them.
@@ -36,6 +37,20 @@ impl Token {
 impl Catalog {
     pub fn group(&self, name: &str) -> Option<Token> {
         self.token_as_listed(&hash_of(name)).filter(|it| it.name == name)
+    }
+
+    /// Whether every writer can check a batch that names this token or group.
+    pub fn may_sign_with(&self, holder: &TokenHash) -> bool {
+        self.level() >= if is_group(holder) { CLAIMS } else { SIGNED_BATCHES }.level()
+    }
+
+    /// Whether a batch that names this token or group may still be saved. A token loses a grant only with its database.
+    pub fn lets_save(&self, holder: &TokenHash, database: DatabaseId) -> bool {
+        if !is_group(holder) {
+            return self.lists_token(holder);
+        }
+        let found = self.token_as_listed(holder).zip(self.database(database));
+        found.is_some_and(|(group, database)| self.is_granted(&database.name, |it| group.may_write(it)))
     }
 
     /// In no useful order.

@@ -262,9 +262,14 @@ impl<'a> WritePermit<'a> {
         })
     }
 
-    pub fn author(&self, presence: Option<Presence>) -> Author {
+    /// The writer checks the token again, or else a group by which its bearer may write to `database`.
+    pub fn author(&self, catalog: &Catalog, database: &str, presence: Option<Presence>) -> Author {
         Author {
-            token: if let Caller::Scoped(token) = self.caller { token.listed_hash() } else { None },
+            token: if let Caller::Scoped(token) = self.caller {
+                token.holder(catalog, database)
+            } else {
+                None
+            },
             presence,
             is_backlog: false,
         }

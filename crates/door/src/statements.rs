@@ -9,6 +9,7 @@ use tokio::time::timeout;
 use windlass_base::DatabaseId;
 use windlass_catalog::{Catalog, Change, Database};
 use windlass_ingest::Target;
+use windlass_limits::{InDoubt, SeriesHash};
 use windlass_sql::{Permit, Request, Result, Source, View};
 use windlass_statements::{Done, Host, ObjectName, SchemaRef};
 
@@ -68,10 +69,23 @@ impl Host for Reading {
         Ok(in_time(Duration::ZERO, present).await?)
     }
 
-    async fn write(&self, database: &Database, lines: Bytes) -> Result<Option<(u64, String)>> {
+    async fn has_room(&self, database: &Database, series: &[SeriesHash]) -> Result<bool> {
+        let session = self.door.session().await?;
+        let has_room =
+            session.limits.has_room(&session.log.current(), database, series, CATALOG_PATIENCE).await;
+        Ok(has_room.map_err(|InDoubt| Error::unavailable(InDoubt::REASON))?)
+    }
+
+    async fn write(
+        &self,
+        database: &Database,
+        lines: Bytes,
+        is_first: bool,
+    ) -> Result<Option<(u64, String)>> {
         let is_same =
             |catalog: &Catalog| catalog.database_named(&database.name).is_some_and(|it| it.id == database.id);
-        let refused = self.write_lines_while(&is_same, Target::Database(&database.name), lines).await?;
+        let refused =
+            self.write_lines_while(&is_same, Target::Database(&database.name), lines, is_first).await?;
         Ok(refused.map(|refused| (refused.count as u64, refused.lines[0].reason.clone())))
     }
 }

@@ -12,7 +12,7 @@ pub type Grant<'a> = &'a (dyn Fn(&Catalog, &str) -> bool + Sync);
 pub struct Permit<'a> {
     pub grant: Grant<'a>,
     pub author: &'a Author,
-    /// Is given the points that this node has parsed and saved.
+    /// Is given the points that are saved, as far as they are known.
     pub points: Option<&'a AtomicU64>,
 }
 

@@ -45,9 +45,7 @@ impl Obstacle {
             Self::Dropped => "a table or database was dropped during the write",
             Self::Retention => "how long the table keeps its rows was changed during the write",
             Self::Forbidden => "the token lost its grant on the database during the write",
-            Self::SeriesKeeper => {
-                "the database has a limit on series, and it is not known yet whether there is room"
-            }
+            Self::SeriesKeeper => windlass_limits::InDoubt::REASON,
             Self::NoOwner => "a shard or its stream is moving to another node",
             Self::WriterSilent => {
                 "a stream's writer did not answer in time, or the blob store did not take its write"

@@ -15,6 +15,7 @@ mod home;
 mod text;
 
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -248,7 +249,11 @@ impl Referral<'_> {
         if matches!(verdict, Verdict::Refused(_)) {
             self.progress.withdraw(1);
         }
-        let remark = remark.get().and_then(|it| Remark::decode(it).ok());
+        // The remark on a text that is saved is the number of its points.
+        let (remark, is_saved) = (remark.get(), verdict == Verdict::Saved);
+        let points = remark.filter(|_| is_saved).and_then(|it| u64::decode(it).ok());
+        self.permit.points.zip(points).inspect(|(tally, points)| _ = tally.fetch_add(*points, Relaxed));
+        let remark = remark.filter(|_| !is_saved).and_then(|it| Remark::decode(it).ok());
         let refusals = remark.as_ref().filter(|it| !it.refused.is_empty()).and_then(|remark| match lines {
             Some(lines) => {
                 let places = lines.places();

@@ -32,6 +32,7 @@ use windlass_peer::{Network, Service};
 
 pub use self::growth::{FUTURE_BEYOND, TableGrowth};
 use self::message::Ask;
+pub use self::rate::ENDLESS_DEBT;
 pub use self::seats::Seat;
 pub use self::series::census::{for_each_series, tags_of};
 pub use self::series::{Claim, Edition, InDoubt, Saving, SeriesHash, Wanted};
@@ -81,6 +82,7 @@ async fn answer(shared: Weak<Shared>, request: Bytes) -> Bytes {
     };
     Bytes::from(match ask {
         Ask::Points { token, rate, points } => limits.grant_points(token, rate, points).encode(),
+        Ask::Settle { token, rate, points } => limits.adjust_bucket(token, rate, points).encode(),
         Ask::Seat { token, limit, holder, seat } => {
             limits.grant_seat(token, limit, (holder, seat)).await.encode()
         }

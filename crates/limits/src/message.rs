@@ -53,6 +53,12 @@ pub(crate) enum Ask<'a> {
         database: DatabaseId,
         page: u32,
     },
+    /// Gives points back, or takes them whatever the debt. The reply is true.
+    Settle {
+        token: TokenHash,
+        rate: u64,
+        points: i64,
+    },
 }
 
 wire_enum!(Ask<'a> {
@@ -65,6 +71,7 @@ wire_enum!(Ask<'a> {
     7 => Claim { database, seen, request },
     8 => News { database, seen, from, news },
     9 => Page { database, page },
+    10 => Settle { token, rate, points },
 });
 
 #[cfg(test)]
@@ -78,7 +85,7 @@ mod tests {
     use crate::series::previous::SeriesReply;
     use crate::{Edition, SeriesHash};
 
-    fn claims() -> [Ask<'static>; 3] {
+    fn claims() -> [Ask<'static>; 4] {
         let (database, seen, lasts, series) =
             (DatabaseId(1), Sequence(2), Duration::from_secs(3), vec![SeriesHash(9)]);
         let forced = Promise { claim: (Incarnation(4), 5), turn: 6, lasts, series: Vec::new() };
@@ -92,15 +99,17 @@ mod tests {
             },
             Ask::News { database, seen, from: Some(Incarnation(4)), news },
             Ask::Page { database, page: 3 },
+            Ask::Settle { token: [b't'; 32], rate: 3, points: -1 },
         ]
     }
 
     #[test]
     fn the_messages_of_claims_keep_their_bytes() {
-        let pinned: [&[u8]; 3] = [
+        let pinned: [&[u8]; 4] = [
             b"\x07\x01\x02\x04\x05\x06\x03\0\0\x01\x09\0\0\0\0\0\0\0\x01\x03\0",
             b"\x08\x01\x02\x01\x04\x01\x08\x03\0\x01\x09\0\0\0\0\0\0\0\x01\x04\x05\x06\x03\0\0\0",
             b"\x09\x01\x03",
+            b"\x0atttttttttttttttttttttttttttttttt\x03\x01",
         ];
         assert_eq!(claims().map(|it| it.encode()), pinned);
         let verdicts = vec![

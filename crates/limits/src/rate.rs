@@ -2,12 +2,14 @@
 //!
 //! Its keeper has a bucket, which a write of any size may overdraw, since its sender could not make it smaller. The debt
 //! then holds the next ones back. Each node takes a little credit ahead, so that a stream of small writes asks seldom.
+//! Whatever else it is owed or owes, once a write's points are known, goes to the keeper.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use windlass_base::HashMap;
+use windlass_catalog::records::CLAIMS;
 use windlass_catalog::{MAX_TOKENS, TokenHash, TokenLimit};
 
 use crate::Limits;
@@ -21,6 +23,8 @@ const AHEAD_SECONDS: f64 = 0.25;
 /// After a refusal a node refuses by itself for as long as the debt lasts, but asks again after this.
 const REFUSES_FOR: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_millis(400);
+/// That of a token whose rate is nothing.
+pub const ENDLESS_DEBT: Duration = Duration::from_secs(u32::MAX as u64);
 
 #[derive(Default)]
 pub(crate) struct Rates {
@@ -52,16 +56,18 @@ impl Bucket {
         Self { points: rate, filled: Instant::now() }
     }
 
-    /// Returns how long its debt lasts, if it has one and takes nothing.
-    fn take(&mut self, rate: f64, points: u64) -> Option<Duration> {
+    /// Adds what it has gained by now, and these points.
+    fn fill(&mut self, rate: f64, points: f64) {
         let now = Instant::now();
         let gained = rate * (now - std::mem::replace(&mut self.filled, now)).as_secs_f64();
-        self.points = (self.points + gained).min(rate * SAVED_SECONDS);
+        self.points = (self.points + gained + points.max(0.0)).min(rate * SAVED_SECONDS) + points.min(0.0);
+    }
+
+    /// Returns how long its debt lasts, if it has one and takes nothing.
+    fn take(&mut self, rate: f64, points: u64) -> Option<Duration> {
+        self.fill(rate, 0.0);
         if self.points <= 0.0 {
-            return Some(
-                Duration::try_from_secs_f64(-self.points / rate)
-                    .unwrap_or(Duration::from_secs(u32::MAX.into())),
-            );
+            return Some(Duration::try_from_secs_f64(-self.points / rate).unwrap_or(ENDLESS_DEBT));
         }
         self.points -= points as f64;
         None
@@ -87,7 +93,7 @@ impl Limits {
         if had == points {
             return Ok(());
         }
-        let ahead = (rate as f64 * AHEAD_SECONDS) as i64 / self.0.reader.nodes().len().max(1) as i64;
+        let ahead = self.ahead_of(rate);
         let wanted = (points - had + ahead) as u64;
         let ask = Ask::Points { token: *token, rate, points: wanted };
         let reply = async { self.ask(&*self.keeper_of(key_of(token))?, &ask, PATIENCE).await };
@@ -102,17 +108,44 @@ impl Limits {
         debt.map_or(Ok(()), Err)
     }
 
+    fn ahead_of(&self, rate: u64) -> i64 {
+        (rate as f64 * AHEAD_SECONDS) as i64 / self.0.reader.nodes().len().max(1) as i64
+    }
+
     /// Corrects what was spent on a write by what it turned out to have.
     pub fn settle(&self, token: &TokenHash, spent: u64, points: u64) {
-        if spent != points && self.rate_of(token).is_some() {
-            self.with_purse(token, |purse| purse.credit += spent as i64 - points as i64);
-        }
+        let Some(rate) = self.rate_of(token).filter(|_| spent != points) else { return };
+        let keeper = self.keeper_of(key_of(token)).filter(|it| it.level >= CLAIMS.level());
+        let (token, ahead) = (*token, self.ahead_of(rate));
+        let points = self.with_purse(&token, |purse| {
+            purse.credit += spent as i64 - points as i64;
+            let is_far_off = keeper.is_some() && !(-ahead..=2 * ahead).contains(&purse.credit);
+            let points = if is_far_off { purse.credit - purse.credit.clamp(0, ahead) } else { 0 };
+            purse.credit -= points;
+            purse.refusal = purse.refusal.filter(|_| points <= 0);
+            points
+        });
+        let (Some(keeper), limits) = (keeper.filter(|_| points != 0), self.clone()) else { return };
+        self.0.env.spawn(async move {
+            if limits.ask::<bool>(&keeper, &Ask::Settle { token, rate, points }, PATIENCE).await.is_none() {
+                limits.adjust_bucket(token, rate, points);
+            }
+        });
+    }
+
+    pub(crate) fn adjust_bucket(&self, token: TokenHash, rate: u64, points: i64) -> bool {
+        self.with_bucket(token, rate, |bucket| bucket.fill(rate as f64, points as f64));
+        true
     }
 
     pub(crate) fn grant_points(&self, token: TokenHash, rate: u64, points: u64) -> Option<Duration> {
-        let (mut buckets, rate) = (self.0.rates.buckets.lock(), rate as f64);
+        self.with_bucket(token, rate, |bucket| bucket.take(rate as f64, points))
+    }
+
+    fn with_bucket<T>(&self, token: TokenHash, rate: u64, work: impl FnOnce(&mut Bucket) -> T) -> T {
+        let mut buckets = self.0.rates.buckets.lock();
         self.forget_revoked(&mut buckets);
-        buckets.entry(token).or_insert_with(|| Bucket::new(rate)).take(rate, points)
+        work(buckets.entry(token).or_insert_with(|| Bucket::new(rate as f64)))
     }
 
     fn rate_of(&self, token: &TokenHash) -> Option<u64> {

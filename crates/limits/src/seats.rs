@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use windlass_base::{HashMap, Incarnation};
 use windlass_catalog::{Member, TokenHash, TokenLimit};
 
@@ -36,6 +36,8 @@ struct Hall {
     taken: Vec<(Incarnation, u64)>,
     /// The nodes when it last asked them all. If they have changed, another may have been the keeper meanwhile.
     nodes: Vec<Incarnation>,
+    /// When it last began to ask the holders. All queries that were waiting by then go by their answers.
+    asked_at: Option<Instant>,
 }
 
 /// A query's place among its token's, until this is dropped.
@@ -78,12 +80,14 @@ impl Limits {
             self.forget_revoked(&mut halls);
             halls.entry(token).or_default().clone()
         };
+        let arrived = Instant::now();
         let (hall, mut nodes) = (&mut *hall.lock().await, self.0.reader.nodes());
         let present = Vec::from_iter(nodes.iter().map(|it| it.incarnation));
         if present != hall.nodes {
             hall.taken = self.still_taken(token, &hall.taken, &nodes).await;
             hall.nodes = present;
-        } else if hall.taken.len() as u64 >= limit {
+        } else if hall.taken.len() as u64 >= limit && hall.asked_at.is_none_or(|at| at <= arrived) {
+            hall.asked_at = Some(Instant::now());
             nodes.retain(|node| hall.taken.iter().any(|it| it.0 == node.incarnation));
             hall.taken = self.still_taken(token, &hall.taken, &nodes).await;
         }

@@ -24,6 +24,8 @@ use crate::wire::{Inbox, Outbox, decode};
 
 /// Of a message from somebody who has shown no token yet.
 const MAX_GREETING_BYTES: usize = 10_000;
+/// As much as HTTP's headers may have, so that a token which works there works here.
+const MAX_TOKEN_BYTES: usize = windlass_door::slots::CONNECTION_BUFFER_BYTES;
 /// The first byte of a client that begins with TLS at once.
 const TLS_HANDSHAKE: u8 = 0x16;
 const VERSION_3_0: i32 = 3 << 16;
@@ -128,14 +130,14 @@ async fn greet(
     // Only a token's hash is stored, which SCRAM cannot work from.
     outbox.put(Authentication::CleartextPassword)?;
     outbox.flush(presence).await?;
-    let Sent::PasswordMessageFamily(password) =
-        decode(inbox.frame(true, MAX_GREETING_BYTES, &room).await?, false)?
-    else {
+    // The library reads none of over 10,000 bytes.
+    let message = inbox.frame(true, MAX_TOKEN_BYTES, &room).await?;
+    let [b'p', _, _, _, _, password @ .., 0] = &message[..] else {
         return Err(Error::violation("send a token as the password"));
     };
     let let_in = async {
         let caller =
-            service.door.identify(Some(password.into_password()?.password.as_bytes()), Confirm::Now).await?;
+            service.door.identify(Some(password), Confirm::Now).await?;
         check_database(&service.door, &caller, &settings.database).await.map(|()| caller)
     };
     visit.note(|entry| entry.database = Entry::text(&settings.database));

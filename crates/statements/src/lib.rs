@@ -55,8 +55,13 @@ pub trait Host: Source {
     /// The present, unless the clocks are in doubt.
     async fn present_time(&self) -> Result<i64>;
 
-    /// Saves lines in this very database. Gives how many were refused, if any, and why the first was.
-    async fn write(&self, database: &Database, lines: Bytes) -> Result<Option<(u64, String)>>;
+    /// Whether the database's limit on series would take all of these.
+    async fn has_room(&self, database: &Database, series: &[windlass_limits::SeriesHash]) -> Result<bool>;
+
+    /// Saves lines in this very database. Gives how many were refused, if any, and why the first was. The token's rate can hold
+    /// back only a statement's first.
+    async fn write(&self, database: &Database, lines: Bytes, is_first: bool)
+    -> Result<Option<(u64, String)>>;
 }
 
 /// Runs statements. A node needs one; it is cheap to clone.
@@ -188,7 +193,7 @@ impl Statements {
             let reads_clock = pass.reads_clock();
             let context =
                 Context { env: env.clone(), host: host.clone(), pass, contender: contender.clone() };
-            let (effect, has_query) =
+            let (mut effect, has_query) =
                 match job.run(context.prepare(load.clone()).map(Stop::failure_first)).await? {
                     Ok(prepared) => prepared,
                     Err(Stop::Asks(turn)) => {
@@ -204,6 +209,9 @@ impl Statements {
             // What these replace is gone for good, so they do not go by clocks that are in doubt.
             if matches!(effect.command, "DELETE" | "UPDATE") && reads_clock.load(Relaxed) {
                 host.present_time().await?;
+            }
+            if let Some(points) = &mut effect.points {
+                points.check_limits(env, &*host, &effect.target.database).await?;
             }
             let deed = effect.deed(env, &*host);
             let Effect { command, target, rows, mut changes, points } = effect;

@@ -4,6 +4,7 @@
 //! saves nothing, and the query never reads its own rows back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -13,8 +14,9 @@ use datafusion::sql::sqlparser::ast::Query;
 use futures::TryStreamExt;
 use windlass_assets::to_type;
 use windlass_base::{ColumnKind, Env, HashSet, TableId};
-use windlass_catalog::{AssetType, Change, Database, Hint, TableSchema};
+use windlass_catalog::{AssetType, Change, Database, Hint, TableSchema, WriteLimit};
 use windlass_frame::kind_of;
+use windlass_limits::SeriesHash;
 use windlass_line::{Clock, Line, Precision, next_line};
 use windlass_sql::numeric::shown;
 use windlass_sql::{Answer, Collisions, Error, Lines, Result, Spool, data_type, fold_case, in_pieces};
@@ -34,6 +36,8 @@ const WRITE_BYTES: usize = 2 << 20;
 const VALUE_BYTES_AT_ONCE: usize = 64 << 10;
 /// Has the retention of a table that does not exist yet.
 const NEW_TABLE: TableId = TableId(u32::MAX);
+/// So many of a statement's series are held against its database's limit beforehand.
+const MAX_CHECKED_SERIES: usize = 1 << 20;
 
 /// Lines that are ready to be written.
 pub(crate) struct Points {
@@ -41,6 +45,10 @@ pub(crate) struct Points {
     writes: Spool,
     /// Of the lines in each of those.
     counts: Vec<u64>,
+    latest: i64,
+    /// There if the database limits them.
+    series: Option<HashSet<SeriesHash>>,
+    adds_columns: bool,
 }
 
 /// What the columns of a query become.
@@ -116,12 +124,13 @@ fn type_of(kind: Option<ColumnKind>) -> DataType {
     kind.map_or(windlass_assets::data_type(AssetType::Timestamp), data_type)
 }
 
-/// As the write will read them.
-fn times_of(lines: &[u8]) -> Result<Vec<i64>> {
+/// Their times, as the write will read them. `visit` is shown each with its offset.
+fn times_of(lines: &[u8], mut visit: impl FnMut(usize, &Line<'_>)) -> Result<Vec<i64>> {
     let (mut times, mut end, clock) = (Vec::new(), 0, Clock { precision: Precision::Nanoseconds, now: 0 });
     while let Some(start) = next_line(lines, end) {
         let line = Line::parse(lines, start, clock)
             .map_err(|why| Error::Invalid(format!("a row cannot be saved: {why}")))?;
+        visit(start, &line);
         times.push(line.time);
         end = line.end;
     }
@@ -153,6 +162,9 @@ impl Context {
             table: table.map_or(NEW_TABLE, |it| it.id),
             writes: self.pass.spool(),
             counts: Vec::new(),
+            latest: i64::MIN,
+            series: target.database.write_limit(WriteLimit::Series).map(|_| HashSet::default()),
+            adds_columns: false,
         };
         let kept_from = kept_from(&*self.host, &target.database, points.table).await?;
         for (at, name) in names.iter().enumerate() {
@@ -182,25 +194,34 @@ impl Context {
                     collisions.as_mut().map_or(Ok(()), |it| it.add(&line))
                 })?;
                 if text.len() >= WRITE_BYTES {
-                    points.add(std::mem::take(&mut text), kept_from)?;
+                    points.add(std::mem::take(&mut text), table, kept_from)?;
                 }
             }
             tokio::task::yield_now().await;
         }
         collisions.map_or(Ok(()), Collisions::finish)?;
-        points.add(text, kept_from)?;
+        points.add(text, table, kept_from)?;
 
         let (rows, columns, mut changes) = (points.counts.iter().sum(), layout.missing_in(table), Vec::new());
         if rows > 0 && !columns.is_empty() {
-            changes = self.ensure(&target, columns);
+            (changes, points.adds_columns) = (self.ensure(&target, columns), true);
         }
         Ok(Effect { command: COMMAND, target, rows, changes, points: (rows > 0).then_some(points) })
     }
 }
 
 impl Points {
-    fn add(&mut self, lines: Vec<u8>, kept_from: i64) -> Result<()> {
-        let times = times_of(&lines)?;
+    fn add(&mut self, lines: Vec<u8>, table: Option<&TableSchema>, kept_from: i64) -> Result<()> {
+        let times = times_of(&lines, |start, line| {
+            self.latest = self.latest.max(line.time);
+            if let Some(series) = self.series.as_mut().filter(|it| it.len() < MAX_CHECKED_SERIES) {
+                series.insert(SeriesHash::of_line(
+                    &line.table,
+                    table,
+                    &line.tags(&lines, start).unwrap_or_default(),
+                ));
+            }
+        })?;
         match times.iter().min() {
             None => Ok(()),
             Some(&earliest) if earliest < kept_from => {
@@ -216,20 +237,44 @@ impl Points {
         }
     }
 
+    /// Refuses the whole statement for a limit of its database, before it has changed anything.
+    pub async fn check_limits(&mut self, env: &Env, host: &dyn Host, database: &Database) -> Result<()> {
+        let latest = self.latest;
+        let is_past =
+            |period: Duration, now: i64| i128::from(latest) - i128::from(now) > period.as_nanos() as i128;
+        if let Some(period) = database.future_limit().filter(|&it| is_past(it, env.present_nanos()))
+            && is_past(period, host.present_time().await?)
+        {
+            let (latest, seconds) = (DateTime::from_timestamp_nanos(latest), period.as_secs());
+            return invalid(format!("a row is of {latest:?}, and the database's limit is {seconds} s ahead"));
+        }
+        if let Some((series, limit)) = self.series.take().zip(database.write_limit(WriteLimit::Series))
+            && !host.has_room(database, &Vec::from_iter(series)).await?
+        {
+            return invalid(format!("the rows would take the database past its limit of {limit} series"));
+        }
+        Ok(())
+    }
+
     pub async fn write(self, env: &Env, host: &dyn Host, database: &Database) -> Result<()> {
-        let (Self { table, mut writes, counts }, mut saved) = (self, 0);
+        let (Self { table, mut writes, counts, adds_columns, .. }, mut saved) = (self, 0);
         let all = async {
-            for count in counts {
+            for (piece, count) in counts.into_iter().enumerate() {
                 let lines;
                 (lines, writes) = env.compute(move || (writes.next(), writes)).await;
                 let lines = Bytes::from(lines.expect("there is a count for each write")?);
-                let (refused, why) = host.write(database, lines.clone()).await?.unwrap_or_default();
+                let (refused, why) =
+                    host.write(database, lines.clone(), piece == 0).await?.unwrap_or_default();
                 saved += count.saturating_sub(refused);
                 if refused > 0 {
                     // Rows that have expired since the statement began are as good as saved.
                     let kept_from = kept_from(host, database, table).await?;
-                    if refused > times_of(&lines)?.iter().filter(|&&time| time < kept_from).count() as u64 {
-                        return invalid(format!("{refused} rows were refused: {why}"));
+                    let expired =
+                        times_of(&lines, |_, _| ())?.into_iter().filter(|&time| time < kept_from).count();
+                    if refused > expired as u64 {
+                        // Another request has come between. After a 400, no column would be left behind.
+                        let failure = if adds_columns { Error::Unavailable } else { Error::Invalid };
+                        return Err(failure(format!("{refused} rows were refused: {why}")));
                     }
                 }
             }

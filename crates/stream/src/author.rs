@@ -15,7 +15,7 @@ const BETWEEN_SIGHTINGS: Duration = Duration::from_millis(100);
 /// The default is the cluster itself, which has no token and never gives up.
 #[derive(Clone, Default)]
 pub struct Author {
-    /// The writer refuses the batch once this is revoked.
+    /// The writer refuses the batch once this token is revoked, or this group may no longer write there.
     pub token: Option<TokenHash>,
     pub presence: Option<Presence>,
     /// Whether it sends old rows, which give way to live ones.

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use tokio::time::{Instant, timeout};
 use windlass_base::{Backoff, DatabaseId, Sequence, ShardId, StreamId};
 use windlass_batch::{BatchId, Cause, Packed, Premise, Rows, Verdict};
-use windlass_catalog::records::SIGNED_BATCHES;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Member, ShardRange, Stream};
 use windlass_peer::CallError;
@@ -172,12 +171,11 @@ impl Streams {
             if now.current().number != generation && catalog.is_lowered_since(append.stamp) {
                 append.parts.clear();
             }
-            let ask =
-                match (token.filter(|_| catalog.level() >= SIGNED_BATCHES.level()), append.clone(), text) {
-                    (Some(token), append, text) => Ask::Signed { token, append, text },
-                    (None, append, Some(text)) => Ask::Text { append, text },
-                    (None, append, None) => Ask::Append(append),
-                };
+            let ask = match (token.filter(|it| catalog.may_sign_with(it)), append.clone(), text) {
+                (Some(token), append, text) => Ask::Signed { token, append, text },
+                (None, append, Some(text)) => Ask::Text { append, text },
+                (None, append, None) => Ask::Append(append),
+            };
             let request = Request { stream, generation, sequence: catalog.sequence(), ask };
             let mut reply = node.call(catalog, now, bytes_of(&request, payload)).await;
             if let (Ok(whole), Some(remarked)) = (&reply, remarked)

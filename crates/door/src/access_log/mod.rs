@@ -34,7 +34,7 @@ use self::file::LogFile;
 use self::queue::Queue;
 pub use self::visit::{Visit, note};
 use self::writes::Writes;
-pub(crate) use self::writes::Written;
+pub(crate) use self::writes::{Way, Written};
 use crate::Tokens;
 
 /// The longest that an entry waits for others to go with. A change goes at once.

@@ -166,14 +166,19 @@ impl Door {
         client: &impl Client,
         patience: Duration,
     ) -> Result<Option<Refused>> {
-        let (began, mut pauses) = (Instant::now(), PAUSES);
+        let (mut began, mut pauses) = (Instant::now(), PAUSES);
         while frame.rows().next().is_some() {
             let (meter, write) = (Meter::default(), Write { arrived: Instant::now(), ..write });
             let attempt = async {
                 self.confirm(write.caller, CONFIRMED_FOR).await?;
                 self.write(write, Part { frame, client }, &meter).await
             };
-            match meter.run(attempt.boxed()).await {
+            let outcome = meter.run(attempt.boxed()).await;
+            // The token's rate only delays a load that has begun.
+            if outcome.is_err() && self.is_paying_off(write.caller) {
+                began = Instant::now();
+            }
+            match outcome {
                 Err(error)
                     if error.status == StatusCode::SERVICE_UNAVAILABLE
                         && began.elapsed() < patience

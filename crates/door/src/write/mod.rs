@@ -1,5 +1,6 @@
 //! A write, from its token to its outcome.
 
+mod record;
 mod tab;
 mod target;
 
@@ -15,10 +16,11 @@ use windlass_ingest::{Outcome, Permit, Precision, Presence, RefusedLine, Target,
 use windlass_sql::WriteUsage;
 use windlass_stream::Author;
 
+use self::record::Record;
 use self::tab::Tab;
 pub use self::target::{Policy, write_target};
 use crate::access::WritePermit;
-use crate::access_log::Written;
+use crate::access_log::Way;
 use crate::body::{LARGE_BYTES, Limits, Received, Share, Unread};
 use crate::{CATALOG_PATIENCE, Caller, Door, Error, Meter, Reading, Result, StatusCode};
 
@@ -30,7 +32,7 @@ const FLOOD_BYTES: usize = 96 << 10;
 pub struct Write<'a> {
     /// It has just passed [`crate::Confirm::ForChange`].
     pub caller: &'a Caller,
-    /// `None` for a part of a request that has its own line in the access log.
+    /// `None` for a part of a request that has an entry in the access log, which says where it came from.
     pub address: Option<SocketAddr>,
     pub database: &'a str,
     pub policy: Policy<'a>,
@@ -87,33 +89,23 @@ impl Door {
             Policy::Default => Target::Default(&database),
             Policy::InName | Policy::Named(_) => Target::Database(&database),
         };
-        let (mut usage, permit) = (WriteUsage::default(), WritePermit::just_confirmed(caller));
-        let tab = Tab::open(self, caller);
-        let saved = self.save(write, target, (&permit, &tab), sender, &mut usage).await;
-        let points = tab.close(usage.bytes, &saved);
-        if let Some(address) = write.address {
-            let (who, bytes, is_saved) = (caller.name(), usage.bytes, matches!(saved, Ok(None)));
-            self.log.wrote(Written { who, address, database: &database, points, bytes, is_saved });
-        }
-        if permit.was_refused() {
-            // Unless only the default policy has changed, and the write can be sent again, this is a 401 or a 403.
-            if saved.as_ref().is_err_and(|refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE) {
-                write_target(self, caller, named, policy).await?;
-            }
-        } else {
-            self.count(caller, &database, WriteUsage { cpu: meter.total(), ..usage }, &saved);
+        let permit = WritePermit::just_confirmed(caller);
+        let mut record = Record::open(self, caller, &database, &permit);
+        (record.way, record.meter) = (write.address.map(Way::of_lines).or_else(Way::of_request), Some(meter));
+        let saved = self.save(write, target, (&permit, &record.tab), sender, &mut record.usage).await;
+        record.close(&saved);
+        // Unless only the default policy has changed, and the write can be sent again, this is a 401 or a 403.
+        if permit.was_refused()
+            && saved.as_ref().is_err_and(|it| it.status == StatusCode::SERVICE_UNAVAILABLE)
+        {
+            write_target(self, caller, named, policy).await?;
         }
         saved
     }
 
-    /// Adds a write to the usage of its database, unless that is another tenant's by now.
-    fn count(&self, caller: &Caller, database: &str, usage: WriteUsage, saved: &Result<Option<Refused>>) {
-        if let Some(catalog) = self.node.session().map(|session| session.log.current())
-            && let Some(written) = catalog.database_meant(database)
-            && caller.rights(&catalog).is_ok_and(|rights| rights.check_write(database).is_ok())
-        {
-            self.engine.usage().wrote(written, WriteUsage { refused: !matches!(saved, Ok(None)), ..usage });
-        }
+    /// Whether a write has just been refused for its token's rate, and only has to wait.
+    pub(crate) fn is_paying_off(&self, caller: &Caller) -> bool {
+        Tab::open(self, caller).is_paying_off()
     }
 
     async fn save(
@@ -161,7 +153,8 @@ impl Door {
         let session = self.open_session().await?;
         session.shards.clock().check_wall().await;
         let grant = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
-        let author = &Author { is_backlog: ticket.is_backlog(), ..permit.author(Some(sender.presence())) };
+        let author = permit.author(&session.log.current(), target.name(), Some(sender.presence()));
+        let author = &Author { is_backlog: ticket.is_backlog(), ..author };
         let permit = Permit { grant, author, points: Some(&tab.parsed) };
         // Its client may since have written a newer value through another node, which this one would replace.
         if sender.is_abandoned(true).await {
@@ -195,9 +188,15 @@ impl Door {
 }
 
 impl Reading {
-    /// Saves lines that a query of this caller has made, with their times in nanoseconds.
-    pub async fn write_lines(&self, target: Target<'_>, lines: Bytes) -> Result<Option<Refused>> {
-        self.write_lines_while(&|_| true, target, lines).await
+    /// Saves lines that a query of this caller has made, with their times in nanoseconds. Only a request's first can be refused
+    /// for the token's rate, so that none is left half done.
+    pub async fn write_lines(
+        &self,
+        target: Target<'_>,
+        lines: Bytes,
+        is_first: bool,
+    ) -> Result<Option<Refused>> {
+        self.write_lines_while(&|_| true, target, lines, is_first).await
     }
 
     /// The same, if each catalog by which the database's name is resolved `holds`.
@@ -206,26 +205,25 @@ impl Reading {
         holds: &(dyn Fn(&Catalog) -> bool + Sync),
         target: Target<'_>,
         lines: Bytes,
+        is_first: bool,
     ) -> Result<Option<Refused>> {
         let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
         let (session, leave) = (self.door.open_session().await?, WritePermit::new(&self.caller));
-        let tab = Tab::open(&self.door, &self.caller);
-        if let Err(refusal) = tab.pay_patiently(&lines).await {
-            let refused = Err(refusal);
-            tab.close(0, &refused);
-            return refused;
-        }
-        let is_granted = leave.in_session(&session).await?;
-        let grant = &|catalog: &Catalog, database: &str| is_granted(catalog, database) && holds(catalog);
-        let permit = Permit { grant, author: &leave.author(None), points: Some(&tab.parsed) };
-        let usage = WriteUsage { bytes: lines.len() as u64, ..WriteUsage::default() };
-        let written = session.receiver.write_after(Duration::ZERO, target, permit, lines, options).await;
+        let mut record = Record::open(&self.door, &self.caller, target.name(), &leave);
+        let saved = async {
+            record.tab.pay_for_piece(&lines, is_first).await?;
+            let is_granted = leave.in_session(&session).await?;
+            let grant = &|catalog: &Catalog, database: &str| is_granted(catalog, database) && holds(catalog);
+            let author = &leave.author(&session.log.current(), target.name(), None);
+            let permit = Permit { grant, author, points: Some(&record.tab.parsed) };
+            record.usage.bytes = lines.len() as u64;
+            verdict(session.receiver.write_after(Duration::ZERO, target, permit, lines, options).await)
+        };
+        let saved = saved.await;
+        record.close(&saved);
         if leave.was_refused() {
             self.caller.confirm(&session, &session.log.current())?.check_write(target.name())?;
         }
-        let saved = verdict(written);
-        tab.close(usage.bytes, &saved);
-        self.door.count(&self.caller, target.name(), usage, &saved);
         saved
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::timeout_at;
 use windlass_base::{DatabaseId, step_aside};
 use windlass_batch::Cause;
+use windlass_catalog::records::CLAIMS;
 use windlass_catalog::wire::Wire;
 use windlass_line::{Clock, Precision};
 use windlass_stream::{Parsed, Parser, Parsing, Referred};
@@ -36,9 +37,10 @@ pub(crate) fn parser(shared: Weak<Shared>) -> Parser {
             let resolving = in_turn(&shared, database, Referrer { seen, takes_remark }, text, &progress);
             let resolved = timeout_at(progress.deadline(), resolving).await.unwrap_or(Err(Cause::Stale));
             let (rows, refusals) = match resolved {
-                Ok(resolved) if resolved.refusals.is_empty() => {
-                    (divide(&shared, database, resolved).ok_or(Cause::Stale), Refusals::default())
-                }
+                Ok(resolved) if resolved.refusals.is_empty() => (
+                    divide(&shared, database, resolved, takes_remark).ok_or(Cause::Stale),
+                    Refusals::default(),
+                ),
                 Ok(Resolved { refusals, saving, .. }) => {
                     saving.into_iter().for_each(|it| it.give_back());
                     (Err(Cause::Stale), refusals)
@@ -100,16 +102,18 @@ async fn parse(
     resolve(shared, catalog.clone(), &request, progress).await.ok()
 }
 
-fn divide(shared: &Shared, database: DatabaseId, resolved: Resolved) -> Option<Parsed> {
+fn divide(shared: &Shared, database: DatabaseId, resolved: Resolved, takes_remark: bool) -> Option<Parsed> {
     let (parcel, catalog) = (resolved.parcel.filter(|it| it.database == database)?, shared.log.current());
     let parts = by_shard(catalog.database(database)?, Piece::new(parcel.rows, 0));
-    let counter = shared.counters.points.clone();
+    let (counter, tells_points) =
+        (shared.counters.points.clone(), takes_remark && catalog.level() >= CLAIMS.level());
     Some(Parsed {
         stamp: parcel.stamp,
         parts: parts.into_iter().map(|(shard, piece)| (shard.range, piece.rows)).collect(),
         on_saved: Box::new(move || {
             counter.inc_by(resolved.points);
             resolved.saving.into_iter().for_each(|it| it.saved());
+            tells_points.then(|| resolved.points.encode())
         }),
     })
 }

@@ -9,8 +9,7 @@ use std::sync::Arc;
 
 use tokio::task::yield_now;
 use tokio::time::sleep;
-use windlass_base::ColumnKind;
-use windlass_batch::{Row, Rows, RowsBuilder, SeriesKey};
+use windlass_batch::{Row, Rows, RowsBuilder};
 use windlass_catalog::{Catalog, Database, Quota, TableSchema, WriteLimit};
 use windlass_limits::{Claim, Edition, InDoubt, Limits, Saving, SeriesHash, Wanted};
 use windlass_line::Line;
@@ -144,13 +143,7 @@ impl Resolution<'_> {
             }
             Input::Text(body) => line.tags(body, start).unwrap_or_default(),
         };
-        let by_ids = table.and_then(|table| {
-            let id_of =
-                |name: &str| table.column(name).filter(|it| it.kind == ColumnKind::Tag).map(|it| it.id);
-            let tags = tags.iter().map(|(name, value)| Some((id_of(name)?, &**value)));
-            Some(SeriesHash::of(table.id, &SeriesKey::encode(tags.collect::<Option<Vec<_>>>()?)))
-        });
-        by_ids.unwrap_or_else(|| SeriesHash::of_names(&line.table, tags.iter().map(|it| (&*it.0, &*it.1))))
+        SeriesHash::of_line(&line.table, table, &tags)
     }
 
     /// Refuses the rows for whose series there is no room.

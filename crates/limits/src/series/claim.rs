@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout_at};
 use windlass_base::{DatabaseId, HashSet, Sequence, TableId};
 use windlass_batch::Rows;
 use windlass_catalog::records::CLAIMS;
@@ -19,10 +19,16 @@ use crate::message::Ask;
 
 /// A batch may be saved this long after its write has given up.
 const LANDS_WITHIN: Duration = Duration::from_secs(2);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// No keeper can say yet whether there is room. Ask again.
 #[derive(Debug)]
 pub struct InDoubt;
+
+impl InDoubt {
+    pub const REASON: &str =
+        "the database has a limit on series, and it is not known yet whether there is room";
+}
 
 /// The series of a write's lines.
 pub struct Wanted<'a> {
@@ -64,6 +70,28 @@ impl Limits {
         let (number, (turn, keeper, unknown, promised)) =
             (self.0.series.claims.fetch_add(1, Relaxed), Default::default());
         Claim { limits: self.clone(), database, number, turn, keeper, unknown, promised }
+    }
+
+    /// Whether all of these would get places. It keeps none.
+    pub async fn has_room(
+        &self,
+        catalog: &Catalog,
+        database: &Database,
+        series: &[SeriesHash],
+        patience: Duration,
+    ) -> Result<bool, InDoubt> {
+        let (mut claim, began) = (self.claim(database.id), Instant::now());
+        let asking = async {
+            loop {
+                let (waited, deadline) = (began.elapsed(), began + patience);
+                let wanted = Wanted { series, is_forced: &|_| false, is_whole: true, waited, deadline };
+                match claim.ask(catalog, database, wanted).await {
+                    Ok(refused) => return refused.is_empty(),
+                    Err(InDoubt) => sleep(ASK_AGAIN_AFTER).await,
+                }
+            }
+        };
+        timeout_at(began + patience, asking).await.map_err(|_| InDoubt)
     }
 
     fn known(&self) -> &Known {

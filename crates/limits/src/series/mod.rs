@@ -22,6 +22,7 @@ mod ledger;
 pub(crate) mod message;
 pub(crate) mod previous;
 
+use std::borrow::Cow;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -29,10 +30,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use windlass_base::metrics::Counter;
-use windlass_base::{DatabaseId, Env, HashMap, TableId};
-use windlass_batch::series_hash;
+use windlass_base::{ColumnKind, DatabaseId, Env, HashMap, TableId};
+use windlass_batch::{SeriesKey, series_hash};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Database, Member};
+use windlass_catalog::{Catalog, Database, Member, TableSchema};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::claim::{Claim, InDoubt, Saving, Wanted};
@@ -57,8 +58,19 @@ impl SeriesHash {
         Self(series_hash(key) ^ u64::from(table.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
 
-    /// Stands for a series whose table or tags have no IDs yet. The tags may come in any order.
-    pub fn of_names<'a>(table: &str, tags: impl Iterator<Item = (&'a str, &'a str)>) -> Self {
+    /// That of a line's row, or else one by its names and values, if its table or a tag is new.
+    pub fn of_line(name: &str, table: Option<&TableSchema>, tags: &[(Cow<'_, str>, Cow<'_, str>)]) -> Self {
+        let by_ids = table.and_then(|table| {
+            let id_of =
+                |name: &str| table.column(name).filter(|it| it.kind == ColumnKind::Tag).map(|it| it.id);
+            let tags = tags.iter().map(|(name, value)| Some((id_of(name)?, &**value)));
+            Some(Self::of(table.id, &SeriesKey::encode(tags.collect::<Option<Vec<_>>>()?)))
+        });
+        by_ids.unwrap_or_else(|| Self::of_names(name, tags.iter().map(|it| (&*it.0, &*it.1))))
+    }
+
+    /// The tags may come in any order.
+    fn of_names<'a>(table: &str, tags: impl Iterator<Item = (&'a str, &'a str)>) -> Self {
         let each = tags.map(|(name, value)| xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes())));
         Self(xxh3_64_with_seed(table.as_bytes(), each.fold(0, u64::wrapping_add)))
     }

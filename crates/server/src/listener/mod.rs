@@ -79,6 +79,7 @@ impl Listener {
         // `Connection::hung_up` tells a client that has gone from one that has only finished sending.
         // The buffer's size is also the limit on a request's headers.
         http.http1().half_close(true).max_buf_size(CONNECTION_BUFFER_BYTES);
+        http.http2().max_header_list_size(CONNECTION_BUFFER_BYTES as u32);
         let tls = self.tls.map(|mut config| {
             config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
             Handshakes::new(config, env.parallelism())

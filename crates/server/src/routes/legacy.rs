@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -16,7 +17,7 @@ use windlass_base::DatabaseId;
 use windlass_catalog::records::CUTS;
 use windlass_catalog::{Catalog, Change, Sought, SoughtRows};
 use windlass_door::{
-    Activity, CATALOG_PATIENCE, Caller, Entry, Kind, Policy, Reading, on_behalf_of, write_target,
+    Activity, CATALOG_PATIENCE, Caller, Entry, Kind, Policy, Reading, note, on_behalf_of, write_target,
 };
 use windlass_influxql::{Failure, Host, InfluxQl, Outcome, Parameters, RefusedRows, WriteTarget};
 use windlass_ingest::Target;
@@ -68,6 +69,7 @@ async fn answer(
         reading: reading.for_statement(),
         connection,
         nonce: Mutex::default(),
+        has_written: AtomicBool::default(),
     });
     let body = influxql.json(host, given, is_post).await.map_err(|Failure { status, message }| {
         ApiError::new(StatusCode::from_u16(status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR), message)
@@ -99,6 +101,7 @@ struct Managing {
     connection: Arc<Connection>,
     /// That of the last deletes, until their statement has been noted.
     nonce: Mutex<Option<u64>>,
+    has_written: AtomicBool,
 }
 
 impl Managing {
@@ -119,10 +122,12 @@ impl Host for Managing {
     }
 
     fn check_operator(&self) -> Outcome<()> {
+        note(|entry| entry.asks_for_change = true);
         self.reading.caller.check_operator().map_err(failure)
     }
 
     async fn check_awaited(&self) -> Outcome<()> {
+        note(|entry| entry.asks_for_change = true);
         super::query::check_awaited(&self.connection).await.map_err(failure)
     }
 
@@ -206,7 +211,9 @@ impl Host for Managing {
     async fn write(&self, target: &WriteTarget, lines: Bytes) -> Outcome<Option<RefusedRows>> {
         let WriteTarget { ref name, id, is_default } = *target;
         let place = if is_default { Target::UntilDropped(name, id) } else { Target::Database(name) };
-        let refused = self.reading.write_lines(place, lines).await.map_err(failure)?;
+        let is_first = !self.has_written.load(Relaxed);
+        let refused = self.reading.write_lines(place, lines, is_first).await.map_err(failure)?;
+        self.has_written.store(true, Relaxed);
         Ok(refused.map(|it| RefusedRows { count: it.count as u64, reason: it.lines[0].reason.clone() }))
     }
 }

@@ -64,6 +64,13 @@ impl Permit {
         self.member.is_none().then_some(self.hash)
     }
 
+    /// The hash of the token, or of a group that lets its bearer write to this database.
+    pub fn holder(&self, catalog: &Catalog, database: &str) -> Option<TokenHash> {
+        let Some(Member { groups, .. }) = &self.member else { return Some(self.hash) };
+        let mut groups = groups.iter().filter_map(|name| catalog.group(name));
+        groups.find(|group| catalog.is_granted(database, |it| group.may_write(it))).map(|it| it.hash)
+    }
+
     /// One of the same token, under which nothing is open yet.
     #[must_use]
     pub fn for_statement(&self) -> Self {

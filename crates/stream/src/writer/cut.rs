@@ -161,7 +161,7 @@ fn objection(writer: &Writer, catalog: &Catalog, batch: &Waiting) -> Option<Caus
         || catalog.database(batch.database).is_some_and(|it| it.terms_changed_since(batch.stamp));
     if obeys("A writer refuses a batch whose names have changed") && is_stale(catalog, batch)
         || obeys("A writer refuses a batch that was judged on old terms") && has_new_terms()
-        || batch.token.is_some_and(|token| !catalog.lists_token(&token))
+        || batch.token.is_some_and(|token| !catalog.lets_save(&token, batch.database))
     {
         Some(Cause::Stale)
     } else if !writer.is_open_in(catalog)

@@ -38,8 +38,8 @@ pub struct Parsed {
     /// A catalog in which every ID in the rows is live.
     pub stamp: Sequence,
     pub parts: Vec<(ShardRange, Rows)>,
-    /// Called if they are saved.
-    pub on_saved: Box<dyn FnOnce() + Send>,
+    /// Called if they are saved. It gives the remark for that case.
+    pub on_saved: Box<dyn FnOnce() -> Option<Vec<u8>> + Send>,
 }
 
 impl Writer {
@@ -73,10 +73,7 @@ impl Writer {
         let parts = pack(&self.node.log.current(), parts.iter().map(|(range, rows)| (*range, rows)));
         self.enqueue(&append, token, stamp, parts, judge);
         let verdict = verdict.await.ok()?;
-        if verdict == Verdict::Saved {
-            on_saved();
-        }
-        Some((verdict, remark.filter(|_| verdict != Verdict::Saved)))
+        Some((verdict, if verdict == Verdict::Saved { on_saved() } else { remark }))
     }
 
     /// A shard that has left this stream may have rows here that its new owner found in a segment, and so never fetches.

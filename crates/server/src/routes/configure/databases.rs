@@ -94,6 +94,10 @@ pub(super) async fn create(State(server): Shared, Document(new): Document<NewDat
 pub(super) async fn limit(State(server): Shared, Document(new): Document<NewLimits>) -> ApiResult<()> {
     let (session, catalog) = server.door.fresh().await?;
     let (database, most) = (database_named(&catalog, &new.db)?, Limits::default());
+    // Writes that name no policy go to the default one, which is a database of its own.
+    let default =
+        catalog.database_named(&catalog.resolve(&database.name, None)).filter(|it| it.id != database.id);
+    let databases = || [database].into_iter().chain(default);
     let given = [
         (Quota::Columns, "columns", new.columns, most.columns_per_table),
         (Quota::Tables, "tables", new.tables, most.tables_per_database),
@@ -101,18 +105,21 @@ pub(super) async fn limit(State(server): Shared, Document(new): Document<NewLimi
     let mut changes = Vec::new();
     for (quota, name, value, most) in given {
         let Some(value) = value else { continue };
-        changes.push(quota.set(database, super::limit_given(name, &value, most as u64)?));
+        let limit = super::limit_given(name, &value, most as u64)?;
+        changes.extend(databases().map(|it| quota.set(it, limit)));
     }
     let series = new.series.map(|it| super::limit_given("series", &it, super::MAX_LIMIT)).transpose()?;
     let future = new.future.as_deref().map(seconds_ahead).transpose()?;
     if changes.is_empty() && series.is_none() && future.is_none() {
         return Err(ApiError::invalid("give a limit on columns, tables, series or future"));
     }
-    let is_change = |kind, limit: &Option<u64>| {
+    let is_change = |database: &Database, kind, limit: &Option<u64>| {
         limit.is_some() || catalog.level() >= WRITE_LIMIT.level() || database.write_limit(kind).is_some()
     };
-    for (kind, limit) in WriteLimit::ALL.into_iter().zip([series, future]) {
-        changes.extend(limit.filter(|it| is_change(kind, it)).map(|it| kind.set(database, it)));
+    for database in databases() {
+        for (kind, limit) in WriteLimit::ALL.into_iter().zip([series, future]) {
+            changes.extend(limit.filter(|it| is_change(database, kind, it)).map(|it| kind.set(database, it)));
+        }
     }
     if changes.is_empty() {
         return Ok(());
@@ -120,7 +127,7 @@ pub(super) async fn limit(State(server): Shared, Document(new): Document<NewLimi
     let catalog = commit(&session, changes).await?;
     // Until its series are counted, the database takes any.
     if series.flatten().is_some() {
-        session.limits.count_series(&catalog, database.id).await;
+        futures::future::join_all(databases().map(|it| session.limits.count_series(&catalog, it.id))).await;
     }
     Ok(())
 }

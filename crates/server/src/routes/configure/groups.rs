@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use windlass_catalog::{Change, Token};
 use windlass_door::{commit, timestamp, token_time, uncommitted};
 
-use super::tokens::{Permission, permissions};
+use super::tokens::{Permission, outwait_writes, permissions};
 use crate::error::{ApiError, ApiResult};
 use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
@@ -29,7 +29,9 @@ pub(super) async fn set(State(server): Shared, Document(group): Document<Group>)
     let (session, catalog) = server.door.fresh().await?;
     let grants = group.permissions.into_iter().flat_map(Permission::grants).collect();
     let change = catalog.set_group(&group.name, grants, token_time(&session).await);
-    Ok(commit(&session, change.map_err(|it| uncommitted(it.into()))?).await.map(drop)?)
+    commit(&session, change.map_err(|it| uncommitted(it.into()))?).await?;
+    let Some(former) = catalog.group(&group.name) else { return Ok(()) };
+    outwait_writes(&session, &catalog, &former).await
 }
 
 pub(super) async fn list(State(server): Shared) -> ApiResult<Json<Vec<Value>>> {
@@ -46,5 +48,6 @@ pub(super) async fn remove(
     let (session, catalog) = server.door.fresh().await?;
     let group =
         catalog.group(&name).ok_or_else(|| ApiError::not_found(format!("no group is named {name}")))?;
-    Ok(commit(&session, Change::RevokeToken { hash: group.hash }).await.map(drop)?)
+    commit(&session, Change::RevokeToken { hash: group.hash }).await?;
+    outwait_writes(&session, &catalog, &group).await
 }

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use windlass_catalog::records::TOKEN_LIMIT;
 use windlass_catalog::{Catalog, Change, Grant, Terms, Token, TokenHash, TokenLimit};
 use windlass_door::{Caller, commit, timestamp};
+use windlass_node::Session;
 use windlass_sql::Origin;
 
 use super::MAX_LIMIT;
@@ -190,13 +191,19 @@ pub(super) async fn revoke(State(server): Shared, Parameters(named): Parameters<
     let (session, catalog) = server.door.fresh().await?;
     let token = token_named(&catalog, &named.token_name)?;
     commit(&session, Change::RevokeToken { hash: token.hash }).await?;
-    // Its writes that are past their last check settle before the answer.
+    outwait_writes(&session, &catalog, &token).await
+}
+
+/// Lets the writes of a token or group that are past their last check settle before the answer. `before` has its former grants.
+pub(super) async fn outwait_writes(session: &Session, before: &Catalog, holder: &Token) -> ApiResult<()> {
     let written =
-        catalog.listed_databases().filter(|it| catalog.is_granted(&it.name, |name| token.may_write(name)));
-    let written = Vec::from_iter(written.map(|it| it.id));
+        before.listed_databases().filter(|it| before.is_granted(&it.name, |name| holder.may_write(name)));
+    let now = session.log.current();
+    let written = Vec::from_iter(written.map(|it| it.id).filter(|&it| !now.lets_save(&holder.hash, it)));
     timeout(SETTLE_PATIENCE, session.shards.streams().fence(&written)).await.map_err(|_| {
-        ApiError::unknown_outcome(
-            "the token is revoked, but a writer does not answer, and may yet save what it had sent",
-        )
+        let done = if holder.is_group() { "the group is changed" } else { "the token is revoked" };
+        ApiError::unknown_outcome(format!(
+            "{done}, but a writer does not answer, and may yet save what it had sent"
+        ))
     })
 }
