@@ -136,8 +136,7 @@ async fn greet(
         return Err(Error::violation("send a token as the password"));
     };
     let let_in = async {
-        let caller =
-            service.door.identify(Some(password), Confirm::Now).await?;
+        let caller = service.door.identify(Some(password), Confirm::Now).await?;
         check_database(&service.door, &caller, &settings.database).await.map(|()| caller)
     };
     visit.note(|entry| entry.database = Entry::text(&settings.database));
