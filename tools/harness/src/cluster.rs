@@ -191,7 +191,11 @@ impl Cluster {
 
     /// Waits for `GET /ready`. If the process exits first, the error quotes its log.
     pub async fn wait_ready(&self, name: &str) -> Result<()> {
-        self.process(name)?.wait_ready(&self.client, PATIENCE, || !self.is_running(name)).await
+        let ready = self.process(name)?.wait_ready(&self.client, PATIENCE, || !self.is_running(name)).await;
+        ready.map_err(|error| match self.exit_status(name) {
+            Some(status) => anyhow::anyhow!("{error:#}\nIt ended with {status}."),
+            None => error,
+        })
     }
 
     /// Starts a stopped process and waits until it is ready.
