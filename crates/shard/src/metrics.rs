@@ -13,6 +13,7 @@ pub(crate) struct ShardMetrics {
     pub follower_scans: Counter,
     pub follower_renewals: Counter,
     pub inherited_bytes: Counter,
+    pub replayed_batches: Counter,
     pub ended_pins: Counter,
     pub followed_shards: Gauge,
     pub followed_bytes: Gauge,
@@ -42,6 +43,8 @@ impl ShardMetrics {
             follower_renewals: metrics.counter("follower_renewals", "Manifests that its followers read"),
             inherited_bytes: metrics
                 .counter("inherited_bytes", "Bytes of rows that its followers handed to its tenures"),
+            replayed_batches: metrics
+                .counter("replayed_batches", "Batches that its tenures applied before they had caught up"),
             ended_pins: metrics.counter("ended_pins", "Pins of others that this node ended"),
             followed_shards: metrics.gauge("followed_shards", "Shards that this node follows"),
             followed_bytes: metrics

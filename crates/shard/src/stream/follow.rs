@@ -274,6 +274,7 @@ async fn apply(owner: &Owner, view: &View, stream: StreamId, want: &Want, run: R
                 continue;
             }
             contents.meter.is_catching_up |= !is_current;
+            owner.metrics.replayed_batches.inc_by(u64::from(!is_current && !view.follows));
             (owner.config.on_apply)(rows.as_bytes().len());
             view.add(owner, contents, STREAMED, *stamp, rows, !view.follows && (is_current || *fresh));
         }

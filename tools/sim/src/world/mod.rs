@@ -46,6 +46,8 @@ pub struct Weather {
     pub network_mishap: f64,
     /// A task that is ready to run is held back, as by a busy processor.
     pub stall: f64,
+    /// What each compute job takes at least, as on a node that is short of cores.
+    pub compute: Duration,
     /// Whether, like MinIO, the store lets a swap of a missing key succeed.
     pub lax_swaps: bool,
 }
@@ -59,6 +61,7 @@ impl Default for Weather {
             odd_reply: 0.0,
             network_mishap: 0.0,
             stall: 0.0,
+            compute: Duration::ZERO,
             lax_swaps: false,
         }
     }

@@ -107,6 +107,7 @@ impl Host for SimHost {
         let world = &self.0.world;
         let stormy = world.weather().stall > 0.0;
         let takes = if stormy && world.chance(0.1) { world.any_scale(500) } else { world.millis(0..=1) };
+        let takes = takes + world.weather().compute;
         self.spawn(Box::pin(async move {
             super::delay(takes).await;
             job();

@@ -12,6 +12,7 @@ mod moves;
 mod orders;
 mod packing;
 mod past;
+mod planned;
 mod queries;
 mod raise;
 mod reels;
