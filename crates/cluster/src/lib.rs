@@ -27,7 +27,6 @@ mod tags;
 mod undo;
 mod upgrade;
 mod watched;
-mod waves;
 
 pub use admission::Arrival;
 pub use config::ClusterConfig;

@@ -6,6 +6,7 @@
 mod homecoming;
 mod lodging;
 mod policy;
+mod queue;
 mod reshape;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use windlass_catalog::{Catalog, Change, Member, Shard};
 pub use self::homecoming::shards_due_home;
 pub(crate) use self::homecoming::{Arrivals, Wave};
 pub(crate) use self::policy::Policy;
+pub(crate) use self::queue::{Batch, Cause, Queue};
 use crate::loads::Loads;
 use crate::strain::Strain;
 use crate::tags::Schemas;
@@ -54,9 +56,9 @@ pub(crate) enum Step {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Urgency {
-    /// An owner needs it. It is done even if that cannot flush in time, though queries then wait for a replay.
+    /// An owner needs it. A move waits until its next owner is ready. A split is made even if its flush is late, though queries then wait.
     Relief,
-    /// It is done only once the flush has ended.
+    /// It is given up unless the flush is prompt.
     Tidying,
 }
 

@@ -24,7 +24,7 @@ use windlass_log::Log;
 use self::moves::taken;
 use crate::homes::Demand;
 use crate::loads::{Loads, SETTLING_ROUNDS, Survey};
-use crate::placement::{Planner, Policy, Scope, Step, Urgency};
+use crate::placement::{Cause, Planner, Policy, Queue, Scope, Step, Urgency};
 use crate::strain::Strain;
 use crate::tags::Schemas;
 use crate::upgrade::raise_after_soak;
@@ -48,9 +48,12 @@ pub(crate) struct Steward {
     demand: Mutex<Demand>,
 }
 
-/// The work that goes on beside the surveys, since it waits for flushes. A shard is in at most one part of it.
+/// The work that goes on beside the surveys, since it waits for flushes.
 struct Beside {
-    shards: Mutex<HashSet<ShardId>>,
+    queue: Mutex<Queue>,
+    /// A survey has led to moves.
+    queued: Notify,
+    being_cut: Mutex<HashSet<ShardId>>,
     cuts: mpsc::UnboundedSender<(Change, Urgency)>,
 }
 
@@ -75,14 +78,14 @@ impl Steward {
 
     async fn act(&self, succeeds_another: bool, surges: &Notify) {
         let (cuts, planned) = mpsc::unbounded();
-        let beside = Beside { shards: Mutex::default(), cuts };
+        let beside =
+            Beside { queue: Mutex::default(), queued: Notify::new(), being_cut: Mutex::default(), cuts };
         futures::join!(
             self.make_cuts(planned, &beside),
             self.beat(),
             self.poll(),
             self.rescue(),
-            self.evacuate(),
-            self.take_home(&beside, surges),
+            self.keep_moving(&beside, surges),
             self.choose_orders(),
             self.keep_heirs(),
             self.spare_zones(),
@@ -219,24 +222,42 @@ impl Steward {
         }
         let (catalog, interval) = (self.log.current(), policy.config.balance_interval);
         let step = Planner::new(&catalog, &self.loads.lock()).next(policy, &schemas, scope);
+        let balance = |moves, urgency| {
+            beside.queue.lock().add(&catalog, moves, Cause::Balance(urgency));
+            beside.queued.notify_one();
+        };
+        // Loads that are about to change are no ground for a plan. But a member that needs relief waits for no other's move.
+        let is_in_flux = |urgency| {
+            let matters = |cause| urgency == Urgency::Tidying || cause == Cause::Balance(Urgency::Relief);
+            !beside.being_cut.lock().is_empty() || beside.queue.lock().batches().any(|it| matters(it.cause))
+        };
         let pause = match step {
             Step::Cut(changes, urgency) => {
+                let (moving, mut being_cut) = (beside.queue.lock().shards(), beside.being_cut.lock());
                 for change in changes {
-                    if taken(&change).into_iter().all(|shard| beside.shards.lock().insert(shard)) {
+                    let shards = taken(&change);
+                    if !shards.iter().any(|it| moving.contains(it) || being_cut.contains(it)) {
+                        being_cut.extend(shards);
                         beside.cuts.unbounded_send((change, urgency)).expect("the receiver lasts as long");
                     }
                 }
                 // The pieces may be too hot as well, and a tag may be waiting.
                 (urgency == Urgency::Relief).then_some(interval / 6)
             }
-            Step::Merge(_) | Step::Move(..) if !beside.shards.lock().is_empty() => None,
-            Step::Merge(merges) => {
-                self.move_in_waves(&catalog, merges, Urgency::Tidying, "merging shards that have cooled")
-                    .await;
+            Step::Merge(_) if is_in_flux(Urgency::Tidying) => None,
+            Step::Move(_, urgency) if is_in_flux(urgency) => None,
+            Step::Merge(changes) => {
+                let (moves, merges): (_, Vec<_>) =
+                    changes.into_iter().partition(|it| matches!(it, Change::Assign { .. }));
+                if self.flush(&catalog, &merges).await
+                    && self.commit(merges, "merging shards that have cooled").await
+                {
+                    balance(moves, Urgency::Tidying);
+                }
                 None
             }
             Step::Move(moves, urgency) => {
-                self.move_in_waves(&catalog, moves, urgency, "moving shards to even out load").await;
+                balance(moves, urgency);
                 None
             }
             Step::LookAgain => Some(BETWEEN_SURGES.min(interval)),
@@ -264,7 +285,7 @@ impl Steward {
             self.commit(cut, "splitting a hot shard, or giving a new database its tag").await;
             self.loads.lock().inherit(&self.log.current(), Instant::now());
         }
-        beside.shards.lock().retain(|shard| !shards.contains(shard));
+        beside.being_cut.lock().retain(|shard| !shards.contains(shard));
     }
 
     /// Whether there is nothing left to do about `changes`.

@@ -1,4 +1,4 @@
-//! What the steward and shard owners say to each other: loads, a flush before a move, and word of a surge.
+//! What the steward and shard owners say to each other: loads, the preparing of a move, and word of a surge.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,7 @@ use crate::loads::{Load, Report};
 use crate::strain::Running;
 
 // Request 0 was for loads, in releases before 0.4.0. Request 10 was sent below level 84.
+/// From the level of [`WORKER_MEANS`] on, the answer names those of the shards that have had rows meanwhile.
 const FLUSH: u8 = 1;
 /// Later releases may append to these two, to a report, and to
 /// each shard's part of it.
@@ -29,17 +30,20 @@ const SURGE: u8 = 3;
 const STAND_BY: u8 = 20;
 /// Asks how many databases the receiver can hold.
 const CAPACITY: u8 = 21;
-/// As `REPORT`, with the stolen time and the queue first. Both of these need the level of [`WORKER_MEANS`].
+/// As `REPORT`, with the stolen time and the queue first. All from `CAPACITY` on need the level of [`WORKER_MEANS`].
 const REPORT_OF_MEANS: u8 = 22;
+/// Names shards that the receiver is about to get. It answers whether it follows them, once it has caught up or cannot.
+const FOLLOW: u8 = 23;
 
 /// No request is needed for correctness, so the steward goes on without an answer after this.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
-/// That for the flush of a heavy shard. Its next owners would take longer to replay it, and queries would wait. A drain has less time.
+/// That for the flush of a heavy shard, and for the flush that spares a next owner most of its following.
 pub(crate) const LONG_PATIENCE: Duration = Duration::from_secs(20);
-pub(crate) const DRAIN_PATIENCE: Duration = Duration::from_secs(6);
+/// A move whose flush or following takes longer is planned anew.
+pub(crate) const MOVE_PATIENCE: Duration = Duration::from_secs(60);
 /// The patience while a surge waits for the answer.
 const SHORT_PATIENCE: Duration = Duration::from_millis(300);
-/// The flushes of one wave of moves begin over this long at most.
+/// The flushes of one batch of moves begin over this long at most.
 const FLUSH_SPREAD: Duration = Duration::from_millis(400);
 /// An owner tells of surges at most this often.
 const BETWEEN_SURGES: Duration = Duration::from_millis(250);
@@ -74,7 +78,17 @@ impl Answerer {
     async fn answer(&self, request: &[u8]) -> Result<Vec<u8>, DecodeError> {
         let mut reader = Reader::new(request);
         match reader.u8()? {
-            FLUSH => self.shards.flush(&reader.list(Reader::varint)?, FLUSH_SPREAD).await,
+            FLUSH => {
+                let shards = reader.list(Reader::varint)?;
+                self.shards.flush(&shards, FLUSH_SPREAD).await;
+                return Ok(self.shards.unflushed_among(&shards).encode());
+            }
+            FOLLOW => {
+                let shards = reader.list(Reader::varint)?;
+                if let Ok(follows) = timeout(MOVE_PATIENCE, self.shards.follow_until_level(&shards)).await {
+                    return Ok(follows.encode());
+                }
+            }
             asked @ (REPORT | REPORT_OF_MEANS) => {
                 let (floor, running) = (reader.varint()?, self.gauge.running());
                 // Any shard of a full member may have to be split.
@@ -159,21 +173,25 @@ pub(crate) async fn report(
     if has_means { decode_with_means(&answer) } else { decode_report(&answer) }.ok()
 }
 
-/// Has a member flush, so that the next owner has little to replay. Returns whether it answered.
+/// Has a member flush, so that the next owner has little to replay. Returns the shards that it names as written meanwhile.
 pub(crate) async fn flush(
     network: &dyn Network,
     member: &Member,
     shards: &[ShardId],
     patience: Duration,
-) -> bool {
-    let mut request = vec![FLUSH];
-    request.put_list(shards, |out, shard| out.put_varint(*shard));
-    call(network, member, request, patience).await.is_some()
+) -> Option<Vec<ShardId>> {
+    let answer = call(network, member, naming(FLUSH, shards), patience).await?;
+    Some(Wire::decode(&answer).unwrap_or_default())
+}
+
+/// Has a member follow shards. Returns whether it has caught up, or else has declined.
+pub(crate) async fn follow(network: &dyn Network, member: &Member, shards: &[ShardId]) -> Option<bool> {
+    bool::decode(&call(network, member, naming(FOLLOW, shards), MOVE_PATIENCE).await?).ok()
 }
 
 /// Has a member follow some shards for a while.
 pub(crate) async fn stand_by(network: &dyn Network, heir: &Member, shards: &[ShardId]) {
-    call(network, heir, naming_of_heir(shards), PATIENCE).await;
+    call(network, heir, naming(STAND_BY, shards), PATIENCE).await;
 }
 
 /// How many databases a member can hold.
@@ -181,8 +199,8 @@ pub(crate) async fn capacity(network: &dyn Network, member: &Member) -> Option<u
     u64::decode(&call(network, member, vec![CAPACITY], PATIENCE).await?).ok()?.try_into().ok()
 }
 
-fn naming_of_heir(shards: &[ShardId]) -> Vec<u8> {
-    let mut request = vec![STAND_BY];
+fn naming(asked: u8, shards: &[ShardId]) -> Vec<u8> {
+    let mut request = vec![asked];
     request.put_list(shards, |out, shard| out.put_varint(*shard));
     request
 }
@@ -281,8 +299,12 @@ mod tests {
     const AT: Position = Position::new(TableId(5), 6);
 
     #[test]
-    fn the_naming_of_an_heir_is_pinned() {
-        assert_eq!(naming_of_heir(&[ShardId(2), ShardId(300)]), [20, 2, 2, 172, 2]);
+    fn the_naming_of_shards_is_pinned() {
+        let shards = vec![ShardId(2), ShardId(300)];
+        for (asked, number) in [(FLUSH, 1), (STAND_BY, 20), (FOLLOW, 23)] {
+            assert_eq!(naming(asked, &shards), [number, 2, 2, 172, 2]);
+        }
+        assert_eq!((shards.encode(), true.encode()), (vec![2, 2, 172, 2], vec![1]));
     }
 
     #[test]

@@ -110,8 +110,9 @@ impl Node {
     pub async fn hand_over(&self) {
         self.state.send_modify(|state| state.draining = true);
         self.site.retire().await;
-        if let Some(session) = self.session().filter(|it| !it.log.is_mirror()) {
-            session.hand_over().await;
+        let phase = self.state.borrow().phase.clone();
+        if let Phase::Member(session, membership) = phase {
+            session.hand_over(|| membership.is_blind()).await;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use windlass_base::Incarnation;
 use windlass_catalog::{Ailment, Catalog, Change, Member, MemberState};
 use windlass_gather::Reader;
@@ -11,8 +11,10 @@ use windlass_ingest::Receiver;
 use windlass_log::Log;
 use windlass_shard::Shards;
 
-/// How long each step of a drain may take. Giving up loses nothing: it makes the drain a crash.
+/// How long each step of a drain may take, unless it waits for shards that can move. Giving up loses nothing: it makes the drain a crash.
 const DRAIN_STEP: Duration = Duration::from_secs(10);
+/// A stop cannot be called off, and whoever ordered it kills the process in the end: after 180 s in `deploy/`.
+const LONGEST_HAND_OVER: Duration = Duration::from_secs(90);
 /// When all shards are flushed before any moves, their flushes begin over this long at most.
 const FLUSH_SPREAD: Duration = Duration::from_millis(1500);
 
@@ -53,8 +55,9 @@ impl Session {
         }
     }
 
-    /// Has the steward move the shards away, which asks for each to be flushed just before it goes.
-    pub(crate) async fn hand_over(&self) {
+    /// Has the steward move the shards away, each once its next owner is ready. That is waited for while this node has the
+    /// store, and another can take them.
+    pub(crate) async fn hand_over(&self, is_blind: impl Fn() -> bool) {
         let me = self.incarnation;
         let catalog = self.log.current();
         let version = |member: &Arc<Member>| member.version.clone();
@@ -73,7 +76,24 @@ impl Session {
             };
             self.log.subscribe_topology().wait_for(|catalog| is_done(catalog)).await.ok().map(drop)
         };
-        if !matches!(timeout(DRAIN_STEP, moved).await, Ok(Some(()))) {
+        let can_move = || {
+            let catalog = self.log.current();
+            !is_blind()
+                && catalog.member(me).is_some_and(|it| it.state == MemberState::Draining)
+                && catalog.members().any(|it| catalog.takes_work(it))
+        };
+        let is_stuck = async {
+            sleep(DRAIN_STEP).await;
+            while can_move() {
+                sleep(DRAIN_STEP).await;
+            }
+        };
+        let is_done = tokio::select! {
+            biased;
+            moved = timeout(LONGEST_HAND_OVER, moved) => moved == Ok(Some(())),
+            () = is_stuck => false,
+        };
+        if !is_done {
             tracing::warn!("the shards could not be handed over; their next owners will replay the WAL");
         }
     }

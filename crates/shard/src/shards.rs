@@ -121,6 +121,18 @@ impl Shards {
         crate::follower::heir::stand_by(&self.0, shards);
     }
 
+    /// Follows shards that this node is about to get, until it is as near to their streams' ends as an heir. Returns false if
+    /// it cannot follow one, as for want of memory. This has no time limit.
+    pub async fn follow_until_level(&self, shards: &[ShardId]) -> bool {
+        crate::follower::heir::follow_until_level(&self.0, shards).await
+    }
+
+    /// Those of these shards that have rows here which are in no segment.
+    pub fn unflushed_among(&self, shards: &[ShardId]) -> Vec<ShardId> {
+        let has_rows = |tenure: Arc<Tenure>| tenure.contents.lock().buffers().next().is_some();
+        shards.iter().copied().filter(|&id| self.0.tenure_of(id).is_some_and(has_rows)).collect()
+    }
+
     /// The clock by which their rows expire.
     pub fn clock(&self) -> Arc<windlass_clock::Clock> {
         self.0.clock.clone()

@@ -1,7 +1,9 @@
-//! Carrying out moves: off members that fail or drain, and back to those that return.
+//! Carrying out moves.
+//!
+//! A rescue is made at once. Every other move goes through the [queue](crate::placement::Queue), and is made only when its
+//! next owner has little to replay. The old one serves until then, so a timeout cancels a move and never forces it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -10,19 +12,19 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{Incarnation, ShardId};
+use windlass_catalog::records::WORKER_MEANS;
 use windlass_catalog::{Catalog, Change, Member};
 use windlass_peer::{Network, Service};
 
 use super::{Beside, Steward, topology_change};
 use crate::loads::SETTLING_TIME;
-use crate::placement::{Arrivals, Planner, Urgency, Wave, shards_due_home};
+use crate::placement::{Arrivals, Batch, Cause, Planner, Urgency, Wave, shards_due_home};
 use crate::probe::large_ping;
-use crate::survey;
-use crate::waves::waves;
+use crate::survey::{self, LONG_PATIENCE, MOVE_PATIENCE};
 
-/// The pause before a move that could not be committed is planned again.
+/// The pause before a rescue that could not be committed is planned again.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// While shards are due home, it is seen this often whether a wave may begin.
+/// Moves that are due but cannot be made are planned again this often.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Shards are heavy with so many points a second together, or with many new series.
 const HEAVY_POINTS: u64 = 1_000_000;
@@ -53,169 +55,133 @@ impl Steward {
         }
     }
 
-    /// Moves the shards of draining members, which serve them meanwhile.
-    pub(super) async fn evacuate(&self) {
-        let mut catalogs = self.log.subscribe_topology();
-        loop {
-            let catalog = self.log.current();
-            let moves = Planner::new(&catalog, &self.loads.lock()).evacuation();
-            if self.move_in_waves(&catalog, moves, Urgency::Relief, "moving shards off a draining node").await
-            {
-                topology_change(&mut catalogs, &catalog).await;
-            } else {
-                sleep(self.env.jitter(RETRY_PAUSE)).await;
-            }
-        }
-    }
-
-    /// Takes shards back to the members that have returned. No home waits for another's wave.
-    pub(super) async fn take_home(&self, beside: &Beside, surges: &Notify) {
+    /// Queues the moves off members that drain and back to those that have returned, and makes all that are queued.
+    pub(super) async fn keep_moving(&self, beside: &Beside, surges: &Notify) {
         let (mut catalogs, mut arrivals) = (self.log.subscribe_topology(), Arrivals::default());
         let (mut under_way, mut settling) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut waves = Vec::<Wave>::new();
         loop {
-            let (catalog, policy) = (self.log.current(), self.policy());
+            let (catalog, now) = (self.log.current(), Instant::now());
             let is_any_due = shards_due_home(&catalog) > 0;
-            if is_any_due {
-                let (loads, mut busy) = (self.loads.lock(), beside.shards.lock());
-                for wave in
-                    Planner::new(&catalog, &loads).homecoming(policy, &arrivals, &busy, Instant::now())
-                {
-                    arrivals.begin(&wave);
-                    busy.extend(wave.moves.iter().flat_map(taken));
-                    under_way.push(self.bring(catalog.clone(), wave, beside));
+            {
+                let (policy, loads, mut queue) = (self.policy(), self.loads.lock(), beside.queue.lock());
+                let is_queued = |wave: &Wave| {
+                    queue.batches().any(|it| (it.cause, it.to) == (Cause::Homecoming, wave.home))
+                };
+                for wave in waves.extract_if(.., |it| !is_queued(it)) {
+                    arrivals.end(&wave, now);
+                    settling.extend((!wave.is_last).then(|| sleep(SETTLING_TIME)));
                 }
+                let planner = Planner::new(&catalog, &loads);
+                if is_any_due {
+                    let mut busy = queue.shards();
+                    busy.extend(beside.being_cut.lock().iter());
+                    for mut wave in planner.homecoming(policy, &arrivals, &busy, now) {
+                        arrivals.begin(&wave);
+                        queue.add(&catalog, std::mem::take(&mut wave.moves), Cause::Homecoming);
+                        waves.push(wave);
+                    }
+                }
+                queue.drop_outdated(&catalog);
+                queue.add(&catalog, planner.evacuation(), Cause::Evacuation);
+                under_way.extend(queue.begin().into_iter().map(|batch| self.carry_out(batch)));
             }
             tokio::select! {
                 biased;
-                Some(wave) = under_way.next() => {
-                    arrivals.end(&wave, Instant::now());
-                    settling.extend((!wave.is_last).then(|| sleep(SETTLING_TIME)));
-                }
+                Some((batch, is_made)) = under_way.next() => beside.queue.lock().end(&batch, is_made),
                 // The next wave waits for a survey.
                 Some(()) = settling.next() => surges.notify_one(),
+                () = beside.queued.notified() => {}
                 () = topology_change(&mut catalogs, &catalog) => {}
                 () = sleep(LOOK_EVERY), if is_any_due => {}
             }
         }
     }
 
-    async fn bring(&self, catalog: Arc<Catalog>, wave: Wave, beside: &Beside) -> Wave {
-        let is_done =
-            self.move_in_waves(&catalog, wave.moves.clone(), Urgency::Relief, "taking shards home").await;
-        let shards = Vec::from_iter(wave.moves.iter().flat_map(taken));
-        beside.shards.lock().retain(|shard| !shards.contains(shard));
-        if !is_done {
+    /// Also returns whether its moves were made, as far as they were still valid.
+    async fn carry_out(&self, batch: Batch) -> (Batch, bool) {
+        let purpose = match batch.cause {
+            Cause::Evacuation => "moving shards off a draining node",
+            Cause::Homecoming => "taking shards home",
+            Cause::Balance(_) => "moving shards to even out load",
+        };
+        let mut catalogs = self.log.subscribe_topology();
+        let is_ready = tokio::select! {
+            biased;
+            true = async { catalogs.wait_for(|it| batch.is_outdated(it)).await.is_ok() } => false,
+            is_ready = self.prepare(&batch) => is_ready,
+        };
+        let moves = Vec::from_iter(batch.valid_moves(&self.log.current()).cloned());
+        if moves.is_empty() {
+            sleep(self.env.jitter(RETRY_PAUSE)).await;
+            return (batch, false);
+        } else if !is_ready {
+            tracing::info!(count = moves.len(), from = %batch.from, to = %batch.to, "{purpose}: put off");
+        }
+        let is_made = is_ready && self.commit(moves, purpose).await;
+        if !is_made {
             sleep(self.env.jitter(LOOK_EVERY)).await;
         }
-        wave
+        (batch, is_made)
     }
 
-    /// Returns whether all the moves were made.
-    pub(super) async fn move_in_waves(
-        &self,
-        catalog: &Catalog,
-        moves: Vec<Change>,
-        urgency: Urgency,
-        purpose: &str,
-    ) -> bool {
-        if !self.new_owners_answer(catalog, &moves).await {
+    /// Whether the new owner would now have little to replay.
+    ///
+    /// The flush comes first also where it can follow. It then has seconds of rows to fetch and hold, and not a minute, and is
+    /// spared their flush. But if the old owner is too slow for that, following is enough.
+    async fn prepare(&self, batch: &Batch) -> bool {
+        let (catalog, network, shards) = (self.log.current(), &*self.node.network, batch.shards());
+        let Some((from, to)) = catalog.member(batch.from).zip(catalog.member(batch.to)) else { return false };
+        if !self.answers(to).await {
             return false;
         }
-        let mut waves = waves(catalog, moves).into_iter();
-        while let Some(wave) = waves.next() {
-            let is_made = match urgency {
-                Urgency::Tidying => {
-                    self.flush(catalog, &wave).await && self.commit_valid(wave, purpose).await
-                }
-                Urgency::Relief => {
-                    let (is_made, were_flushed) = self.move_by_owner(catalog, wave, purpose).await;
-                    // Waiting as long again for each further wave would outlast a drain.
-                    let rest = if were_flushed { Vec::new() } else { waves.by_ref().flatten().collect() };
-                    self.move_by_owner(catalog, rest, purpose).await.0 && is_made
-                }
-            };
-            if !is_made {
-                return false;
-            }
-        }
-        true
-    }
-
-    /// Moves each owner's shards as soon as it has flushed them or run out of time, since rows that come meanwhile must be
-    /// replayed. Returns whether all were moved, and whether all were flushed.
-    async fn move_by_owner(&self, catalog: &Catalog, moves: Vec<Change>, purpose: &str) -> (bool, bool) {
-        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-        for change in moves {
-            let owner = taken(&change).first().and_then(|&shard| catalog.shard(shard)?.owner);
-            by_owner.entry(owner).or_default().push(change);
-        }
-        let go = async |moves: Vec<Change>| {
-            let is_flushed = self.flush(catalog, &moves).await;
-            (self.commit_valid(moves, purpose).await, is_flushed)
+        let (can_follow, is_tidying) =
+            (catalog.level() >= WORKER_MEANS.level(), batch.cause == Cause::Balance(Urgency::Tidying));
+        let patience = match batch.cause {
+            _ if !can_follow && !is_tidying => MOVE_PATIENCE,
+            Cause::Balance(_) => self.usual_patience(&catalog, &shards),
+            Cause::Evacuation | Cause::Homecoming => LONG_PATIENCE,
         };
-        let outcomes = join_all(Vec::from_iter(by_owner.into_values().map(go))).await;
-        (outcomes.iter().all(|it| it.0), outcomes.iter().all(|it| it.1))
-    }
-
-    /// A plan may be seconds old, in which shards have been split or rescued, and new owners have begun to drain. The other moves
-    /// have had their flush, and are made. Returns whether all were.
-    async fn commit_valid(&self, mut moves: Vec<Change>, purpose: &str) -> bool {
-        let (now, planned) = (self.log.current(), moves.len());
-        moves.retain(|change| match *change {
-            Change::Assign { shard, expected, owner, .. } => {
-                now.shard(shard).is_some_and(|it| it.epoch == expected)
-                    && now.member(owner).is_some_and(|it| now.is_on_duty(it))
-            }
-            _ => true,
-        });
-        let is_whole = moves.len() == planned;
-        self.commit(moves, purpose).await && is_whole
-    }
-
-    /// A member may have lost its shards for its silence, and then looks like the best place for them.
-    async fn new_owners_answer(&self, catalog: &Catalog, moves: &[Change]) -> bool {
-        let gets_some = |member: &&Arc<Member>| {
-            moves
-                .iter()
-                .any(|change| matches!(*change, Change::Assign { owner, .. } if owner == member.incarnation))
+        let unflushed = match survey::flush(network, from, &shards, patience).await {
+            Some(written) if written.is_empty() || !can_follow => return true,
+            Some(written) => written,
+            None if can_follow && !is_tidying => shards.clone(),
+            None => return false,
         };
-        let answers = catalog.members().filter(gets_some).map(|owner| self.answers(owner));
-        !join_all(answers.collect::<Vec<_>>()).await.contains(&false)
+        match survey::follow(network, to, &unflushed).await {
+            Some(true) => true,
+            Some(false) => survey::flush(network, from, &shards, MOVE_PATIENCE).await.is_some(),
+            None => false,
+        }
     }
 
-    /// Pings a member by the way that calls to it take.
-    async fn answers(&self, member: &Arc<Member>) -> bool {
+    /// A member may have lost its shards for its silence, and then looks like the best place for them. So it is pinged, by the
+    /// way that calls to it take.
+    async fn answers(&self, member: &Member) -> bool {
         let to = member.peer_address.as_str().into();
         let probe = self.node.network.call(&to, Service::Probe, large_ping());
         matches!(timeout(self.node.timing.second_opinion(), probe).await, Ok(Ok(_)))
     }
 
-    /// Has the shards that `changes` take from their owners flushed. Returns whether every owner answered.
+    /// Has the shards that `changes` cut or merge flushed. Returns whether every owner answered.
     pub(super) async fn flush(&self, catalog: &Catalog, changes: &[Change]) -> bool {
-        let mut leaving: BTreeMap<Incarnation, Vec<ShardId>> = BTreeMap::new();
-        for change in changes {
-            for shard in taken(change).into_iter().filter_map(|id| catalog.shard(id)) {
-                shard.owner.inspect(|&owner| leaving.entry(owner).or_default().push(shard.id));
-            }
+        let mut leaving = BTreeMap::<Incarnation, Vec<ShardId>>::new();
+        for shard in changes.iter().flat_map(taken).filter_map(|id| catalog.shard(id)) {
+            shard.owner.inspect(|&owner| leaving.entry(owner).or_default().push(shard.id));
         }
         let owners = leaving.iter().filter_map(|(owner, shards)| Some((catalog.member(*owner)?, shards)));
         let flushes = owners.map(|(owner, shards)| {
-            let patience = match catalog.is_on_duty(owner) {
-                _ if !self.is_heavy(catalog, shards) => survey::PATIENCE,
-                true => survey::LONG_PATIENCE,
-                false => survey::DRAIN_PATIENCE,
-            };
-            survey::flush(&*self.node.network, owner, shards, patience)
+            survey::flush(&*self.node.network, owner, shards, self.usual_patience(catalog, shards))
         });
-        let flushes = Vec::from_iter(flushes);
-        !join_all(flushes).await.contains(&false)
+        !join_all(Vec::from_iter(flushes)).await.contains(&None)
     }
 
-    /// Whether some shards' flush may well take seconds.
-    fn is_heavy(&self, catalog: &Catalog, shards: &[ShardId]) -> bool {
+    /// How long the flush of some shards may take on a sound owner.
+    fn usual_patience(&self, catalog: &Catalog, shards: &[ShardId]) -> Duration {
         let loads = self.loads.lock();
         let mut loads = shards.iter().filter_map(|&id| loads.of(catalog.shard(id)?));
-        loads.clone().map(|it| it.points_per_second).sum::<u64>() >= HEAVY_POINTS
-            || loads.any(|it| it.series_per_second > 0)
+        let is_heavy = loads.clone().map(|it| it.points_per_second).sum::<u64>() >= HEAVY_POINTS
+            || loads.any(|it| it.series_per_second > 0);
+        if is_heavy { LONG_PATIENCE } else { survey::PATIENCE }
     }
 }

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
 use windlass_base::{ShardId, StreamPosition};
 use windlass_catalog::ShardRange;
 use windlass_catalog::records::HEIRS;
 
+use super::keep_up::FETCH_EVERY;
 use super::{Declined, Follower, State};
 use crate::owner::Owner;
+use crate::stream::{self, Goal, Stuck};
 use crate::tenure::Tenure;
 use crate::view::{Buffer, Phase};
 
@@ -20,6 +24,41 @@ pub(crate) fn stand_by(owner: &Arc<Owner>, shards: &[ShardId]) {
         let follower = owner.followers.of(owner, shard);
         follower.is_named.store(true, Relaxed);
         follower.is_used.fetch_and(!is_new, Relaxed);
+    }
+}
+
+/// See [`crate::Shards::follow_until_level`].
+pub(crate) async fn follow_until_level(owner: &Arc<Owner>, shards: &[ShardId]) -> bool {
+    let keep_standing = async {
+        loop {
+            stand_by(owner, shards);
+            sleep(FETCH_EVERY).await;
+        }
+    };
+    let outcome = tokio::select! {
+        biased;
+        never = keep_standing => never,
+        outcome = get_level(owner, shards) => outcome,
+    };
+    outcome.inspect_err(|why| tracing::info!(%why, "cannot follow a shard before its move")).is_ok()
+}
+
+/// Rows come while it catches up. It is level once all those, of all the shards, take no longer than its pause between fetches.
+async fn get_level(owner: &Owner, shards: &[ShardId]) -> Result<(), Declined> {
+    let find = |id| owner.followers.by_shard.read().get(id).cloned().ok_or(Declined::Moved);
+    let followers = shards.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+    loop {
+        // The tenure can use only the rows of a view that began where the last flush ended.
+        let views =
+            try_join_all(Vec::from_iter(followers.iter().map(|it| it.view_after(it.request_renewal()))));
+        let (views, began) = (views.await?, Instant::now());
+        let rest = Vec::from_iter(views.iter().map(|view| stream::catch_up(owner, view, Goal::Query)));
+        match try_join_all(rest).await {
+            _ if views.iter().any(|it| it.has_ended()) => {}
+            Ok(_) if began.elapsed() <= FETCH_EVERY => return Ok(()),
+            Ok(_) | Err(Stuck::Outrun) => {}
+            Err(stuck) => return Err(stuck.into()),
+        }
     }
 }
 

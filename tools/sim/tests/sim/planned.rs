@@ -18,7 +18,7 @@ const DATABASES: [&str; NODES] = ["a", "b", "c"];
 const BEAT: Duration = Duration::from_millis(500);
 /// The rows of so long are unflushed when a change begins.
 const UNFLUSHED: Duration = Duration::from_secs(40);
-/// The flush of so few rows is one compute job.
+/// The flush of so few rows is two compute jobs.
 const FLUSH: Duration = Duration::from_secs(12);
 /// A follower fetches once a second.
 const A_MOMENT: Duration = Duration::from_millis(1500);
@@ -105,7 +105,7 @@ fn the_next_owner_of_a_node_that_crashed_is_behind_by_all_that_was_unflushed() {
 #[test]
 fn a_roll_gives_each_shard_to_an_owner_that_has_caught_up() {
     under_load(NEW_LEVEL, async |sim| {
-        sim.world.weather().compute = FLUSH;
+        sim.world.weather().compute = FLUSH / 2;
         let lag = roll(sim, NEW_LEVEL).await;
         assert!(lag <= A_MOMENT, "{lag:?}");
     });
@@ -114,7 +114,7 @@ fn a_roll_gives_each_shard_to_an_owner_that_has_caught_up() {
 #[test]
 fn a_roll_at_an_old_level_leaves_no_more_to_replay_than_came_during_the_flush() {
     under_load(OLD_LEVEL, async |sim| {
-        sim.world.weather().compute = FLUSH;
+        sim.world.weather().compute = FLUSH / 2;
         let lag = roll(sim, OLD_LEVEL).await;
         assert!((FLUSH - A_MOMENT..=FLUSH + A_MOMENT).contains(&lag), "{lag:?}");
     });
