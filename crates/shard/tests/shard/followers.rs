@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::records::QUERY_ROLE;
-use windlass_catalog::{Change, Position};
+use windlass_catalog::{Change, Position, SUPPORTED_LEVEL};
 use windlass_gather::{Frames, Reader};
 use windlass_scan::{
     Aggregate, Column, Comparison, Datum, Function, Literal, Merger, Output, Predicate, Scan, Test,
@@ -269,4 +269,23 @@ async fn a_follower_without_room_leaves_the_scans_to_the_owner_and_does_not_keep
         pass(1).await;
     }
     assert_eq!(small.link.count("get shard/"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_next_owner_follows_until_it_has_the_rows_or_says_that_it_has_no_room() {
+    let mut cluster = Cluster::at(SUPPORTED_LEVEL, Config::default()).await;
+    let owner = cluster.node("a").await;
+    let table = cluster.table("db", &owner).await;
+    let (shards, next) = ([cluster.shard(table).id], cluster.node("b").await);
+    cluster.config.unflushed_bytes = 1;
+    let small = cluster.node("c").await;
+    for time in 0..2 {
+        cluster.write(table, &[(1, time, 1)]).await;
+        pass(2).await;
+    }
+    assert_eq!(owner.shards.unflushed_among(&shards), shards);
+    assert!(!small.shards.follow_until_level(&shards).await);
+    assert!(next.shards.follow_until_level(&shards).await);
+    owner.shards.flush(&shards, Duration::ZERO).await;
+    assert_eq!(owner.shards.unflushed_among(&shards), []);
 }
