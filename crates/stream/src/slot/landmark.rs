@@ -2,10 +2,8 @@
 //!
 //! Each generation has its own, so that a writer which wakes from a pause cannot take its successor's back.
 
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::try_join_all;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -13,7 +11,7 @@ use windlass_base::{ClusterId, Sequence, StreamId};
 use windlass_blob::{Bucket, LANDMARKS, StoreError};
 use windlass_catalog::{Catalog, Stream};
 use windlass_log::landmark::Landmarks;
-use windlass_log::stored::read_entries;
+use windlass_log::stored::read_one;
 
 use crate::spare::Held;
 use crate::streams::Node;
@@ -72,7 +70,7 @@ impl Landmark {
             return known;
         }
         // The number of a generation is given out again once a repair has given up the entry that opened it.
-        match pin!(read_entries(bucket, self.history.0, 1)).try_next().await {
+        match read_one(bucket, self.history.0).await {
             Ok(Some(entry)) if entry.hash() != self.history.1 => known,
             _ => self.end.0,
         }

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
-use windlass_catalog::Ailment;
+use tokio::time::{Instant, sleep, timeout};
 use windlass_catalog::wire::Wire;
+use windlass_catalog::{Ailment, Change};
 use windlass_peer::Service;
+use windlass_sim::Sim;
 use windlass_sim::world::Moment::{After, Before};
 use windlass_sim::world::{NodeId, Step, World};
 use windlass_stream::message::{Ask, Request};
 
-use crate::{A, ADMIN, B, RECEIVER, SAVED, Stage, WRITER, play, settle};
+use crate::{A, ADMIN, B, RECEIVER, SAVED, Stage, TABLE, WRITER, play, settle};
 
 /// Whichever node stands still, and however many find that out at once, the others' writes go on.
 #[test]
@@ -113,6 +114,27 @@ fn a_writer_whose_slots_alone_do_not_land_is_sidelined() {
             traps.push(it.world.trap(node, Before, Step::Put, "cluster/trial"));
         }
         it.save(RECEIVER, 5).await;
+        it.look().await;
+    });
+}
+
+#[test]
+fn a_seal_takes_no_longer_for_the_entries_since_its_generation_began() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        it.add_columns(TABLE, 100).await;
+        // Only those that are about to fail hear of the last slot, so the sealer has to go by the landmark.
+        it.save(RECEIVER, 1).await;
+        sleep(Duration::from_secs(5)).await;
+        it.world.weather().store_latency = 20..=20;
+        let (catalog, lost) = (it.catalog(), [WRITER, A, RECEIVER]);
+        lost.into_iter().for_each(|node| it.kill(node));
+        for node in lost {
+            let member = catalog.member_named(&Sim::name(node)).unwrap().incarnation;
+            let _ = it.commit(ADMIN, Change::Evict { member }).await;
+        }
+        let sealed = it.until(|| it.count("stream_takeovers") > 0);
+        assert!(timeout(Duration::from_secs(2), sealed).await.is_ok());
         it.look().await;
     });
 }
