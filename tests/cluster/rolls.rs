@@ -151,6 +151,17 @@ async fn no_further_node_is_restarted_while_shards_are_due_home() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_roll_whose_shards_never_come_home_stops_with_the_reason_and_can_be_resumed() {
+    let cluster = proxied_cluster().await;
+    let flags = ["--no-judge", "--timeout", "20s", "--check", "touch shards_are_due"];
+    let ran = roll_to(&cluster, "sound", &flags).await;
+    assert!(!ran.succeeded && ran.stderr.contains("shards have yet to return"), "{ran:?}");
+    assert_eq!(running(&cluster, &cluster.dir().join("sound")), 1);
+    std::fs::remove_file(cluster.dir().join("shards_are_due")).unwrap();
+    assert!(roll_to(&cluster, "sound", &["--no-judge", "--resume"]).await.ok().contains("[3/3]"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_failing_and_a_slow_release_are_turned_back_and_then_a_sound_one_passes() {
     let cluster = proxied_cluster().await;
     for (name, evidence) in [("failing", "failed, where"), ("slow", "ms or more, where")] {

@@ -1,7 +1,6 @@
 //! `windlass upgrade roll`: carries out what [`windlass_roll::step`] decides, and keeps its state in the catalog.
 
 mod args;
-mod homecoming;
 mod obstacles;
 mod twins;
 
@@ -13,7 +12,6 @@ use tokio::time::{Instant, sleep};
 use windlass_roll::{Action, Node, Observation, Outcome, Phase, Roll, due, goes_back, judge, step};
 
 pub use self::args::Args;
-use self::homecoming::Homecoming;
 use self::obstacles::{check_order, check_site, check_soak};
 use super::fleet::Fleet;
 use super::ledger::Ledger;
@@ -372,7 +370,7 @@ impl Driver<'_> {
 
     /// Waits until every other member is ready, and has its shards back. Returns false if a node has gone down, which changes what comes next.
     async fn others_are_ready(&mut self, restarting: &[String]) -> Result<bool> {
-        let (began, mut homecoming) = (Instant::now(), Homecoming::new(self.patience));
+        let began = Instant::now();
         loop {
             let looked = self.fleet.look().await;
             let is_news = |name: &String| match restarting.contains(name) {
@@ -392,9 +390,7 @@ impl Driver<'_> {
                     .iter()
                     .any(Result::is_err);
             match (looked, others.first()) {
-                (Ok(()), None) if may_be_dead || homecoming.goes_on(self.fleet.shards_due_home().await) => {
-                    sleep(POLL).await
-                }
+                (Ok(()), None) if may_be_dead || !self.are_shards_home(began).await? => sleep(POLL).await,
                 (Ok(()), None) => return Ok(true),
                 _ if began.elapsed() < self.patience.whole => sleep(POLL).await,
                 (Err(error), _) => return Err(error),
@@ -403,6 +399,22 @@ impl Driver<'_> {
                 }
             }
         }
+    }
+
+    /// Until restarted nodes have their shards back, their stand-ins carry two loads, and the next drain would give them a third.
+    /// Only a roll back goes on without that, since the release that it leaves may be the reason.
+    async fn are_shards_home(&self, awaited_since: Instant) -> Result<bool> {
+        let (due, waited) = (self.fleet.shards_due_home().await, awaited_since.elapsed());
+        if due > 0 && self.roll.phase == Phase::RollingBack && waited >= self.patience.start {
+            println!("going on, although {due} shards have yet to return to their nodes");
+            return Ok(true);
+        }
+        ensure!(
+            due == 0 || waited < self.patience.whole,
+            "{due} shards have yet to return to their nodes after {:?}. A node may be too busy to flush them or to take them",
+            self.patience.whole
+        );
+        Ok(due == 0)
     }
 
     /// Whether a node that is down is left as it is.
@@ -422,8 +434,8 @@ impl Driver<'_> {
     }
 
     async fn finish(&mut self) -> Result<Vec<String>> {
-        let mut homecoming = Homecoming::new(self.patience);
-        while homecoming.goes_on(self.fleet.shards_due_home().await) {
+        let began = Instant::now();
+        while !self.are_shards_home(began).await? {
             sleep(POLL).await;
         }
         self.fleet.look().await?;
