@@ -3,6 +3,8 @@
 **Problem.** Two runs on separate machines failed requests only when shards moved. In [the utility mix](utility-mix-on-separate-machines.md) a roll got two steps deep beside one starved machine, and 561,000 attempts failed.
 On [150 machines](roll-on-150-machines.md) a zone's return failed 28,222, since its homes got all their shards back while they were cold.
 
+[Following first](follow-first.md) has since replaced the waves and the timers that forced a move.
+
 ## Why a move took 10 to 30 s
 
 A move is a flush, a commit and a replay of what came meanwhile. This is from the code and those runs' logs; the parts were not timed apart.
