@@ -201,7 +201,7 @@ registry! {
     108 GROUP          Setting                 "a group for sign-on" => Undo::Clearing("`windlass group remove`");
     109 HELP           Format                  "a query that other nodes help with" => Undo::Waiting;
     // Release 0.9.0 ends here.
-    110 WORKER_MEANS   Format                  "reports of a member's capacity, queue and stolen time" => Undo::Waiting;
+    110 WORKER_MEANS   Format                  "reports of a member's means, and following a shard before its move" => Undo::Waiting;
     111 CLAIMS         Format                  "a claim on a limit, and giving it back" => Undo::Waiting;
     112 REPRIEVE       Setting                 "rows that a promotion has hidden" => Undo::Clearing("`windlass undelete` or `--now`, for each that `windlass standby status` lists");
 }
