@@ -84,6 +84,8 @@ CASES = {
     "SELECT n FROM (SELECT 'a' AS label, count(*) AS n FROM flow GROUP BY ROLLUP (pipe)) WHERE label = 'b'": "",
     "SELECT count(*) FROM flow HAVING (SELECT max(n) FROM flow) > 1000": "",
     "SELECT * FROM (SELECT 'a' AS label, integral(n) FROM flow) WHERE label = 'b'": "",
+    "SELECT cube, count(*) FROM (SELECT n % 2 AS cube FROM flow) GROUP BY ROLLUP (cube) ORDER BY 1": "0,60;1,60;,120",
+    "SELECT count(*) FROM (SELECT n % 2 AS cube, 1 AS rollup FROM flow) GROUP BY rollup, cube": "60;60",
     # Sort keys.
     "SELECT n::text AS label, -min(n) AS n FROM flow GROUP BY 1 ORDER BY 2 LIMIT 1": "119,-119",
     "SELECT time::date, max(n) FROM flow GROUP BY time::date, time ORDER BY time DESC LIMIT 1": "2025-03-05,119",

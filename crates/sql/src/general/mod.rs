@@ -8,6 +8,7 @@ mod ends;
 mod hints;
 mod joins;
 mod latest;
+mod matches;
 mod names;
 mod null_safe;
 mod once;
@@ -208,7 +209,7 @@ fn complete(plan: LogicalPlan, session: &Arc<Session>, reached: &Reached) -> Res
 fn finish(plan: LogicalPlan, session: &Arc<Session>, rollups: &Rollups) -> Result<LogicalPlan> {
     let constants = session.admitted.constants;
     let plan = null_safe::add_keys(optimize::optimize(plan, &session.engine.state, constants.now)?)?;
-    let plan = scans::rewrite(plan, session.must_spill.load(Relaxed))?;
+    let plan = scans::rewrite(matches::each_key_once(plan)?, session.must_spill.load(Relaxed))?;
     for fetch in if rollups.is_empty() { Vec::new() } else { scans::of_rollups(&plan) } {
         let read = fetch.scan.rollup.and_then(|id| rollups.get(&(fetch.table.database, id)));
         read.map_or(Ok(()), |rollup| check_exact(&fetch.scan, rollup, constants.now))?;

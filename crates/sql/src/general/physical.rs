@@ -182,8 +182,10 @@ fn held_in(room: Arc<Room>, frames: Frames, fetch: &Fetch, session: &Session) ->
 /// Tells `room` if the frames are more than it expects.
 fn counted(room: Arc<Room>, frames: Frames) -> Frames {
     let count = move |frame: Frame| {
+        // A text counts as the numbers that take its room.
+        let texts: usize = frame.vectors.iter().map(|it| it.texts.data.len() / size_of::<u64>()).sum();
         let overfull =
-            room.note_values((frame.len() * (frame.vectors.len() + 1)) as u64).then(|| room.clone());
+            room.note_values((frame.len() * (frame.vectors.len() + 1) + texts) as u64).then(|| room.clone());
         async move {
             if let Some(room) = overfull {
                 room.overfull.notify_one();

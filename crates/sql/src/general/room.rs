@@ -16,7 +16,7 @@ pub(crate) struct Room {
     pub others: usize,
     /// Whether the plan is an aggregate, of which only the first stage is wanted.
     pub gives_states: bool,
-    /// The values that its scans may read, if `fits` rests on a sample.
+    /// The values that its scans may read, if it `fits`, which rests on an estimate.
     pub most_values: Option<u64>,
     values: AtomicU64,
     /// Is told once they have read more.

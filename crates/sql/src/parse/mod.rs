@@ -28,6 +28,7 @@ mod survey;
 mod tolerance;
 mod using;
 mod walk;
+mod words;
 
 use std::sync::Arc;
 
@@ -166,6 +167,7 @@ impl<'p> Tokens<'p> {
     pub fn any_statement(mut self) -> Result<Statement> {
         parameters::fill_tokens(&mut self.tokens, self.params)?;
         position::as_calls(&mut self.tokens)?;
+        words::as_names(&mut self.tokens);
         tolerance::into_conditions(&mut self.tokens)?;
         let parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING);
         let mut parser = parser.with_tokens_with_locations(self.tokens);

@@ -108,7 +108,7 @@ impl Parts {
 }
 
 impl Terms {
-    /// Starts the plan of a part. One that has far more rows than a sample showed starts again, in a form that can spill.
+    /// Starts the plan of a part. One that has far more to hold than was estimated starts again, in a form that can spill.
     pub async fn run(
         mut self,
         plan: LogicalPlan,

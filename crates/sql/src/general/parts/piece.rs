@@ -21,7 +21,7 @@ use crate::session::Session;
 const PARTS_PER_THREAD: u64 = 2;
 /// Each thread needs at least this much of the query's memory.
 const THREAD_BYTES: usize = 16 << 20;
-/// Where the sizes are from a sample, a part may read this many times its share before it is doubted to fit.
+/// Sizes may be from a sample, and know nothing of long texts. A part may read this many times its share before it is doubted to fit.
 const SAMPLE_SLACK: u64 = 2;
 /// Passing over a series costs as much as reading so many values, and so does shuffling them.
 const VALUES_PER_SERIES: u64 = 12;
@@ -105,8 +105,8 @@ impl Piece {
         let at_once = if turns.is_some() { threads } else { threads.min(fitting) }.min(shares.len() as u64);
         let fits = largest <= room;
         let may_hold = room / at_once / way.held_bytes.iter().fold(1, |most, &it| most.max(it));
-        let is_sampled = fits && way.holds_rows() && stripes.is_some_and(|it| it.heaviest.is_none());
-        let most_values = is_sampled.then(|| may_hold.max(values / shares.len() as u64) * SAMPLE_SLACK);
+        let most_values =
+            (fits && way.holds_rows()).then(|| may_hold.max(values / shares.len() as u64) * SAMPLE_SLACK);
         let terms =
             Terms { threads: at_once as u32, fits, most_values, gives_states: self.first_stage.is_some() };
         Cut { shares, terms, turns, is_even: largest * threads <= 2 * spread.bytes() }
