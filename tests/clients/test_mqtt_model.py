@@ -37,13 +37,19 @@ class Wire:
         self.port, self.links, self.is_mute = port, [], False
         self.server = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
         self.url = f"mqtt://127.0.0.1:{self.server.getsockname()[1]}"
-        threading.Thread(target=self.accept, daemon=True).start()
+        accepting = threading.Thread(target=self.accept, daemon=True)
+        accepting.start()
+        # A thread that outlived its socket could accept on the next that gets its number.
+        cleanup.callback(self.cut)
+        cleanup.callback(accepting.join)
+        cleanup.callback(self.server.shutdown, socket.SHUT_RDWR)
 
     def accept(self):
         with contextlib.suppress(OSError):
             while near := self.server.accept()[0]:
                 far = socket.socket()
-                if far.connect_ex(("127.0.0.1", self.port)):
+                if failure := far.connect_ex(("127.0.0.1", self.port)):
+                    print("the broker is away:", os.strerror(failure))
                     near.close()
                     continue
                 self.links += [near, far]
