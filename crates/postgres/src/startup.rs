@@ -43,7 +43,8 @@ pub(crate) async fn converse(
         unless_ended(presence, greet(service, presence, (&mut inbox, &mut outbox), client, is_private)).await;
     drop(waiting);
     let served = async {
-        let Some((caller, settings)) = greeted? else { return Ok(()) };
+        // By a clean end, libpq knows that its request to cancel was taken.
+        let Some((caller, settings)) = greeted? else { return outbox.end().await };
         let registered = service.register.add(presence, &caller);
         let (process, secret) = registered.key;
         outbox.put(Authentication::Ok)?;

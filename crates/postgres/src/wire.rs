@@ -14,6 +14,7 @@ use crate::socket::Socket;
 pub(crate) const BUFFER_BYTES: usize = CONNECTION_BUFFER_BYTES / 2;
 const READ_BYTES: usize = 4 << 10;
 const COPY_READ_BYTES: usize = 64 << 10;
+const CLOSE_PATIENCE: std::time::Duration = std::time::Duration::from_millis(200);
 /// A tag and a length.
 const HEAD_BYTES: usize = 5;
 /// It has room for the longest query, or for all its values.
@@ -212,11 +213,14 @@ impl Outbox {
         Ok(self.stream.flush().await?)
     }
 
+    pub async fn end(&mut self) -> Result {
+        Ok(tokio::time::timeout(CLOSE_PATIENCE, self.stream.shutdown()).await.unwrap_or(Ok(()))?)
+    }
+
     /// Says why the connection ends, if the client will take that at once.
     pub async fn close(mut self, presence: &Presence, why: &Error) -> Result {
-        const PATIENCE: std::time::Duration = std::time::Duration::from_millis(200);
         self.put(why.response("FATAL"))?;
         let said = async { self.flush(presence).await.and(Ok(self.stream.shutdown().await?)) };
-        tokio::time::timeout(PATIENCE, said).await.unwrap_or(Ok(()))
+        tokio::time::timeout(CLOSE_PATIENCE, said).await.unwrap_or(Ok(()))
     }
 }

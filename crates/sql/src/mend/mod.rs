@@ -4,6 +4,7 @@
 //! because what it adds would hide the forms that push-down looks for. Each rewrite keeps the names of the columns.
 //! `parse` mends what can be told from the syntax alone.
 
+mod abbreviations;
 mod arrays;
 mod bound;
 mod comparisons;
@@ -48,6 +49,7 @@ mod zones;
 
 use std::sync::Arc;
 
+pub(crate) use abbreviations::instant_of;
 use arrow::datatypes::DataType;
 pub(crate) use comparisons::comparable;
 pub(crate) use correlated::narrow_joins;
@@ -86,6 +88,7 @@ type AnyRule<'a> = dyn Fn(&Expr, &DFSchema) -> Result<Option<Expr>> + 'a;
 
 /// For types as they were written. These may change an expression's type.
 const BEFORE_COERCION: &[Rule] = &[
+    abbreviations::as_offsets,
     nulls::folded,
     nulls::of_rows,
     operators::quoted_booleans,

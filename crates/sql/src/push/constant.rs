@@ -1,6 +1,5 @@
 //! The values of expressions that do not depend on any row.
 
-use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
 use arrow::datatypes::{DataType, IntervalUnit};
 use chrono::DateTime;
 use datafusion::common::{DFSchema, ScalarValue};
@@ -37,7 +36,7 @@ impl Constants {
     /// The instant that `expr` stands for when it is compared with a time.
     pub fn time(self, expr: &Expr) -> Option<i64> {
         self.plain_time(expr).or_else(|| match self.value(expr)? {
-            value if value.try_as_str().is_some() => string_to_timestamp_nanos(value.try_as_str()??).ok(),
+            value if value.try_as_str().is_some() => crate::mend::instant_of(value.try_as_str()??),
             // A time in a zone is the same instant, and a date is its midnight in UTC.
             value if matches!(value.data_type(), DataType::Timestamp(..) | DataType::Date32) => {
                 let ScalarValue::TimestampNanosecond(nanos, _) = value.cast_to(&TIME_TYPE).ok()? else {
@@ -54,10 +53,10 @@ impl Constants {
     fn plain_time(self, expr: &Expr) -> Option<i64> {
         match expr {
             Expr::Cast(cast) if *cast.field.data_type() == TIME_TYPE => match &*cast.expr {
-                Expr::Literal(text, _) => string_to_timestamp_nanos(text.try_as_str()??).ok(),
+                Expr::Literal(text, _) => crate::mend::instant_of(text.try_as_str()??),
                 // One that was bound as a parameter.
                 Expr::Cast(bound) if bound.field.data_type().is_string() => {
-                    string_to_timestamp_nanos(bound.expr.as_literal()?.try_as_str()??).ok()
+                    crate::mend::instant_of(bound.expr.as_literal()?.try_as_str()??)
                 }
                 inner => self.plain_time(inner),
             },

@@ -1,6 +1,5 @@
 //! From text to a [`Quick`] query.
 
-use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
 use datafusion::logical_expr::Operator;
 use windlass_scan::TimeBucket;
 
@@ -117,5 +116,5 @@ fn interval(words: &mut Words) -> Option<i64> {
 }
 
 pub(super) fn time(text: &str) -> Option<i64> {
-    string_to_timestamp_nanos(text).ok()
+    crate::mend::instant_of(text)
 }
