@@ -140,7 +140,7 @@ def message(tag: bytes, body: bytes) -> bytes:
 @pytest.mark.parametrize(
     ("is_signed_in", "sent", "why"),
     [
-        (False, b"p" + struct.pack("!I", 20_000), b"the limit is 10000"),
+        (False, b"p" + struct.pack("!I", 66_000), b"the limit is 65536"),
         (False, message(b"Q", b"SELECT 1\0"), b"send a token"),
         (True, b"Q" + struct.pack("!I", 1 << 29), b"the limit is"),
         (True, b"Q" + struct.pack("!I", 0), b"08P01"),
