@@ -222,8 +222,7 @@ impl Bucket {
 
     /// Puts unconditionally: for hints, and for keys that only ever get these bytes.
     pub async fn put(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
-        let put = self.put_if(key, &body, Condition::Always).await?;
-        put.map(drop).ok_or_else(|| StoreError::Unavailable(format!("the put of {key} met a rival")))
+        self.put_if(key, &body, Condition::Always).await.map(drop)
     }
 
     /// Puts unless the key exists. No rival may put the same bytes: they are how we know our own put when
@@ -373,7 +372,13 @@ impl Bucket {
             if matches!(outcome, Ok(_) | Err(BackendError::Precondition)) {
                 distance.note_put(body.len(), began.elapsed());
             }
-            outcome
+            match outcome {
+                // S3 turns away any put that overlaps another, and asks for it again.
+                Err(BackendError::Precondition | BackendError::NotFound) if when == Condition::Always => {
+                    Err(BackendError::Unavailable(format!("the put of {key} met a rival")))
+                }
+                outcome => outcome,
+            }
         };
         let unanswered = (body.len() > LARGE_PUT_BYTES).then_some(&self.shared.large_unanswered_since);
         unanswered.inspect(|since| _ = since.lock().get_or_insert_with(Instant::now));

@@ -44,6 +44,32 @@ impl Hedge {
         answer
     }
 
+    /// Starts `copy` beside `first` once that has stood still for the delay, by the time at which it last `moved`, if it has.
+    pub(crate) async fn run_while_still<T>(
+        hedge: &Mutex<Self>,
+        moved: impl Fn() -> Option<Instant>,
+        first: impl Future<Output = T>,
+        copy: impl Future<Output = T>,
+    ) -> T {
+        let delay = hedge.lock().delay();
+        let copy = async {
+            while let left = delay.saturating_sub(moved().map_or(Duration::ZERO, |at| at.elapsed()))
+                && !left.is_zero()
+            {
+                sleep(left).await;
+            }
+            let allowed = hedge.lock().spend();
+            if allowed { copy.await } else { std::future::pending().await }
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = first => answer,
+            answer = copy => answer,
+        };
+        hedge.lock().landed(Duration::ZERO);
+        answer
+    }
+
     fn delay(&self) -> Duration {
         self.min_delay.max(self.usual * self.times_usual)
     }

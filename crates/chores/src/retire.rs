@@ -70,7 +70,11 @@ async fn retire(chores: &Chores, database: DatabaseId) -> Outcome {
         chores.log.commit(RollupChange::Seal { through }.of(found)).await?;
     }
     if found.delete_count() > 0 {
-        chores.log.commit(Change::RetireDeletes { database, through }).await?;
+        let purges = chores.files().manifests(database).note_purges(query.catalog()).await?;
+        chores
+            .log
+            .commit(Vec::from_iter(purges.into_iter().chain([Change::RetireDeletes { database, through }])))
+            .await?;
         chores
             .env
             .metrics()

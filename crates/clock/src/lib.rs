@@ -291,10 +291,7 @@ impl Clock {
         let mut object = self.bucket.get(KEY).await?;
         let store = self.state.lock().sources.store();
         if store.is_none_or(|store| distance(store, self.env.wall_nanos()) > NEAR) {
-            let rewritten =
-                self.rewrite(object.as_ref(), decode(self.seal, object.as_ref()).as_ref()).await?;
-            self.state.lock().sources.hear_store(rewritten.modified);
-            object = Some(rewritten);
+            object = Some(self.read_store(object).await?);
         }
         let mut recorded = decode(self.seal, object.as_ref());
         let count = self.weigh(recorded.as_ref());
@@ -376,6 +373,25 @@ impl Clock {
             );
         }
         count
+    }
+
+    /// Reads the store's clock by putting the record again as it is, and returns that.
+    ///
+    /// The store dates a put at some moment between the request and its answer. If those are far apart, it is asked once more.
+    /// Within what is then left open, this node's clock is believed.
+    async fn read_store(&self, mut old: Option<Object>) -> Result<Object, StoreError> {
+        let mut is_last = false;
+        loop {
+            let began = Instant::now();
+            let new = self.rewrite(old.as_ref(), decode(self.seal, old.as_ref()).as_ref()).await?;
+            let open = Some(began.elapsed()).filter(|&it| it > JITTER).unwrap_or_default();
+            if is_last || open.is_zero() {
+                let latest = new.modified.saturating_add(open.as_nanos() as i64);
+                self.state.lock().sources.hear_store(self.env.wall_nanos().clamp(new.modified, latest));
+                return Ok(new);
+            }
+            (old, is_last) = (Some(new), true);
+        }
     }
 
     /// Returns an object that was put after `old` was read: ours, or a rival's, which serves as well.

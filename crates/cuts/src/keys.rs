@@ -25,7 +25,7 @@ pub(crate) const EXPIRED: &str = "past/catalog/expired";
 /// All keys of the past after this are tables of contents.
 pub(crate) const BEFORE_CONTENTS: &str = "past/s";
 pub(crate) const ANCHORS: &str = "past/catalog/root/";
-pub(crate) const ANCHOR_PACKS: &str = "past/catalog/packs/";
+pub const ANCHOR_PACKS: &str = "past/catalog/packs/";
 
 /// An object of one database's past.
 #[derive(Clone, Debug, PartialEq, Eq)]

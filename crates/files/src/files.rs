@@ -37,10 +37,13 @@ impl<'a> Files<'a> {
         Past { bucket: self.bucket, cluster: self.cluster }
     }
 
+    pub fn manifests(self, database: DatabaseId) -> Manifests<'a> {
+        Manifests { bucket: self.bucket, cluster: self.cluster, database }
+    }
+
     /// `None` if it is missing or damaged. Such a shard lets go of nothing, and does not stop the cleaning of the rest.
     pub async fn sound_manifest(self, shard: &Shard) -> Result<Option<Manifest>, Error> {
-        let manifests = Manifests { bucket: self.bucket, cluster: self.cluster, database: shard.database };
-        match manifests.read(shard.id).await {
+        match self.manifests(shard.database).read(shard.id).await {
             Err(Error::Damage(_)) => Ok(None),
             read => Ok(read?.map(|stored| stored.manifest)),
         }

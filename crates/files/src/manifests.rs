@@ -77,6 +77,9 @@ impl Manifests<'_> {
         if catalog.committed_level() >= LASTING_MARKER.level() {
             let (stored, landmark) = futures::join!(read(), self.landmark(shard, catalog));
             let Some(stored) = stored? else { return Ok(None) };
+            if self.is_unpurged(&stored.manifest, catalog).await? {
+                return Err(self.rewritten(shard));
+            }
             match landmark? {
                 // Its owner may have changed it between the two reads.
                 Some(landmark) if landmark.outdates(&stored.manifest) => {

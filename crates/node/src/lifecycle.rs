@@ -152,7 +152,7 @@ impl Lifecycle {
             log.commit(moved).await?;
         }
         let session = self.session(scope, &log, shards);
-        self.site.lead(scope, log.clone(), session.shards.streams().clone()).await?;
+        self.site.lead(scope, log.clone(), session.shards.clone()).await?;
         tracing::info!(name, %incarnation, level = %log.current().level(), "joined the cluster");
         let session = Arc::new(session);
         scope.spawn(crate::descent::run(session.clone()));

@@ -239,12 +239,14 @@ impl<'a> Janitor<'a> {
         }
     }
 
-    /// The oldest entry that a restore or an undelete needs, unless the store is about to be full.
+    /// The oldest entry that a restore or an undelete needs, unless the store is about to be full. What a promotion has hidden
+    /// stays even then.
     fn needed_by_grafts(&self, room: Option<u64>) -> Option<Sequence> {
         let (catalog, now) = (self.keeper.log.current(), self.keeper.clock.for_undoing());
         let oldest =
             catalog.grafts().filter(|it| catalog.holds_past_for(&it.1, now)).map(|it| it.1.below).min();
-        oldest.filter(|_| room.is_none_or(|room| room > LAST_ROOM))
+        let oldest = oldest.filter(|_| room.is_none_or(|room| room > LAST_ROOM));
+        oldest.into_iter().chain(catalog.reprieved_since()).min()
     }
 
     fn spares_grafts(&self, room: Option<u64>, horizon: Cut) -> bool {
@@ -273,7 +275,7 @@ impl<'a> Janitor<'a> {
     async fn move_horizon(&self) -> Result<(), Error> {
         let (keeper, catalog) = (self.keeper, self.keeper.log.fresh().await?);
         let Some(cut) = keeper.lapsed_cut(&catalog).await? else { return Ok(()) };
-        if catalog.horizon() != Some(cut) {
+        if catalog.horizon() != Some(cut) && catalog.reprieved_since().is_none_or(|it| cut.sequence <= it) {
             keeper.log.commit(PastChange::Horizon { cut, now: Some(keeper.clock.for_undoing()) }).await?;
         }
         Ok(())

@@ -49,7 +49,7 @@ use windlass_scan::TimeRange;
 use windlass_segment::Engine;
 use windlass_stream::Streams;
 
-pub use self::graft::needs::objects_of_graft;
+pub use self::graft::needs::{lists_of_graft, objects_of_graft};
 pub use self::loans::Scanned;
 pub use self::restore::{Prepared, Unrestored};
 

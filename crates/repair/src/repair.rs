@@ -308,7 +308,7 @@ impl Repair<'_> {
         // If a rival comes first, it is an owner that has the manifest in memory.
         give_up::put_manifest(census, shard.database, found.map(|it| it.version), manifest).await?;
         // Its counter starts anew, so it would pass for an old copy.
-        census.manifests(shard.database).forget_landmark(id).await?;
+        census.manifests(shard.database).forget_landmark(id, &census.catalog).await?;
         Ok(outcome)
     }
 }

@@ -20,11 +20,23 @@ use windlass_segment::RangeReader;
 use crate::cache::StoredSegment;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
-use crate::{sweep, tiers};
+use crate::{Shards, sweep, tiers};
 
 /// How often a missing or damaged object is looked at again.
 pub(crate) const LOOK_AGAIN: Duration = Duration::from_secs(3);
 const LOOKS_PER_MESSAGE: u32 = 20;
+
+impl Shards {
+    /// The keys of this node's segments that were found missing or damaged.
+    pub fn damaged_segments(&self) -> Vec<String> {
+        let of_one = |tenure: &Arc<Tenure>| {
+            Vec::from_iter(
+                tenure.segments().iter().filter(|it| it.damage().is_some()).map(|it| it.key.clone()),
+            )
+        };
+        self.0.tenures().iter().flat_map(of_one).collect()
+    }
+}
 
 /// Keeps looking at the segments that were found missing or damaged, until they are back or no longer listed.
 pub(crate) async fn watch(owner: Arc<Owner>) {

@@ -65,5 +65,5 @@ pub use windlass_files::layout::{manifest_key, shard_of_manifest, wal_key};
 pub use windlass_files::wal::format::{Identity as WalIdentity, Logged, encode as encode_wal_object};
 pub use windlass_files::wal::trim::delete_departed_wals;
 pub use windlass_files::{Error, Files};
-pub use windlass_past::{Prepared, Unrestored, objects_of_graft};
+pub use windlass_past::{Prepared, Unrestored, lists_of_graft, objects_of_graft};
 pub use windlass_stream::PutBudget;

@@ -121,6 +121,7 @@ pub(crate) async fn run(owner: Arc<Owner>) {
         }
         let watch = async {
             loop {
+                segments.probe().await;
                 owner.backlog.silence.set(segments.silence().as_secs() as i64);
                 sleep(LOOK_EVERY).await;
             }

@@ -32,6 +32,8 @@ pub enum Request {
     EntriesAfter((Sequence, u64)),
     /// The same from the level of `REPRIEVE` on, answered with [`Reply::Skimmed`].
     Skim((Sequence, u64)),
+    /// From the primary to a standby's node, from that level on. Answered with [`Reply::Objects`].
+    Segment(String),
     /// From a standby's leader to one of its nodes: fetch these and store them. Answered with [`Reply::Gone`].
     Copy { from: String, keys: Vec<String> },
     /// From such a node to the leader, with the number of the oldest cut that it reads. Answered with [`Reply::Report`].
@@ -117,6 +119,7 @@ wire_enum!(Request {
     11 => HandOverFor { to, after, ends, author },
     12 => EntriesAfter(has),
     13 => Skim(has),
+    14 => Segment(key),
 });
 wire_enum!(Reply {
     1 => Done,

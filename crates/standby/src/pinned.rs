@@ -161,7 +161,7 @@ fn what_came_with_withdrawals() {
 
 #[test]
 fn what_came_with_reprieves() {
-    assert_bytes(vec![Request::Skim((Sequence(9), 4))], "010d0904");
+    assert_bytes(vec![Request::Skim((Sequence(9), 4)), Request::Segment("k".into())], "020d09040e016b");
     let skimmed =
         Skimmed { entries: vec![((Sequence(8), 1), "r".into())], last: (Sequence(9), 4), is_end: true };
     assert_bytes(vec![Reply::Skimmed(skimmed)], "010c0108020172090401");

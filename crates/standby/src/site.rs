@@ -16,7 +16,7 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, SiteNode};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{Network, Service};
-use windlass_stream::Streams;
+use windlass_shard::Shards;
 
 use crate::head::{self, Head, Source, Standing};
 use crate::message::{Reply, Request};
@@ -165,8 +165,8 @@ impl Site {
     }
 
     /// Serves standbys until `scope` ends. When this returns, the node knows of any promotion that it can hear of.
-    pub async fn lead(&self, scope: &Env, log: Log, streams: Streams) -> Result<()> {
-        let primary = Primary::start(scope, self.0.clone(), log, streams).await?;
+    pub async fn lead(&self, scope: &Env, log: Log, shards: Shards) -> Result<()> {
+        let primary = Primary::start(scope, self.0.clone(), log, shards).await?;
         *self.0.part.lock() = Part { primary: Arc::downgrade(&primary), ..Part::default() };
         Ok(())
     }
@@ -205,8 +205,10 @@ impl Shared {
 
     pub async fn call(&self, to: &str, request: &Request, patience: Duration) -> Result<Reply> {
         // Each has a connection of its own, so that no small reply waits behind a large one.
-        let is_large =
-            matches!(request, Request::Objects(_) | Request::Entries { .. } | Request::EntriesAfter(_));
+        let is_large = matches!(
+            request,
+            Request::Objects(_) | Request::Segment(_) | Request::Entries { .. } | Request::EntriesAfter(_)
+        );
         let service = if is_large { Service::SiteObjects } else { Service::Site };
         let reply = timeout(patience, self.network.call(&to.into(), service, request.encode().into())).await;
         match Reply::decode(

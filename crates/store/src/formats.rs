@@ -135,7 +135,6 @@ fn replies() -> Vec<Reply> {
     ];
     let refusals = [Refusal::NotLeader(Some(Slot(1))), Refusal::NoMajority, Refusal::Full, Refusal::Unknown];
     let others = [
-        Reply::Greeted(roster(), HEALTH),
         Reply::Declined,
         Reply::Done,
         Reply::Standing { vote: VOTE, last: id(1) },
@@ -204,8 +203,7 @@ fn parting_samples() -> Vec<(&'static str, Vec<u8>)> {
         seating: 4,
     };
     let request = |ask| ("request", round_trip(&Request::Group(GroupId(1), ToGroup::Ask(ask))));
-    let requests = [Ask::Ticket, Ask::Keep(5, word), Ask::Vouch(word)].map(request);
-    requests.into_iter().chain([("reply", round_trip(&Reply::Ticket(5)))]).collect()
+    [Ask::Keep(5, word), Ask::Vouch(word)].map(request).into()
 }
 
 fn run_samples() -> Vec<(&'static str, Vec<u8>)> {

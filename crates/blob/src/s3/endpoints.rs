@@ -368,6 +368,15 @@ impl Endpoints {
         self.probes.get().map(Counter::inc);
     }
 
+    /// Whether MinIO says that one of its erasure sets has too few disks to be read.
+    pub async fn lacks_disks(&self) -> bool {
+        self.count_probe();
+        let (client, origin) = self.way_to(self.routes.lock().choose(""));
+        let answer =
+            client.get(format!("{origin}/minio/health/cluster/read")).timeout(STALL_TIMEOUT).send().await;
+        answer.is_ok_and(|it| it.status() == http::StatusCode::SERVICE_UNAVAILABLE)
+    }
+
     async fn probe(&self, at: usize) -> Option<Response> {
         self.count_probe();
         let (client, origin) = self.way_to(at);

@@ -225,7 +225,11 @@ impl Backend for S3 {
                 Ok(Object { body: whole.body.slice(within(start)..within(end)), ..whole })
             }
             (Got::Withheld, None) if self.withheld.again(key) && key != FIRST_ENTRY => {
-                // With disks away it gives nothing else either, and that is an outage.
+                // With disks away it gives nothing else of their erasure set either, and that is an outage.
+                if self.endpoints.lacks_disks().await {
+                    self.withheld.forget(key);
+                    return Err(withheld());
+                }
                 self.get(FIRST_ENTRY, None).await.map_err(|_| withheld())?;
                 // One that has just ended looks the same so far.
                 if let Got::Object(object) = self.ask(Request::get(key, None), read).await? {

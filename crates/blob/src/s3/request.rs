@@ -47,6 +47,14 @@ const FIRST_BYTE_PATIENCE: Duration = Duration::from_millis(500);
 /// so many times the usual. A write that waits for it then still has most of its time.
 const COPY_AFTER: (Duration, u32) = (Duration::from_secs(1), 4);
 
+/// A get is also sent again once the body of its answer has stood still for this long.
+const BODY_COPY_AFTER: Duration = Duration::from_secs(2);
+
+/// The buffers of a connection take a megabyte or more at once, and nothing shows how fast they drain. So each put of at least
+/// this size that stalls doubles the time for the next ones, up to so many times. Each that ends in time halves it.
+const BUFFERED_BYTES: usize = 128 << 10;
+const MOST_DOUBLINGS: u32 = 4;
+
 pub struct Request<'a> {
     method: Method,
     /// The key or directory that it is about.
@@ -157,6 +165,9 @@ pub struct Sender {
     bucket: String,
     region: String,
     hedge: Mutex<Hedge>,
+    /// For the bodies of answers, by the time for which none of their bytes have come.
+    body_hedge: Mutex<Hedge>,
+    doublings: Mutex<u32>,
 }
 
 impl Sender {
@@ -179,6 +190,8 @@ impl Sender {
             choices,
             credentials: Credentials::new(args)?,
             hedge: Mutex::new(Hedge::new(COPY_AFTER.0, COPY_AFTER.1)),
+            body_hedge: Mutex::new(Hedge::new(BODY_COPY_AFTER, 0)),
+            doublings: Mutex::default(),
             endpoints,
             bucket,
             region,
@@ -201,7 +214,31 @@ impl Sender {
     }
 
     async fn send_with(&self, choice: usize, at: usize, request: &Request<'_>) -> Result<Response, Fault> {
-        let (client, origin) = self.endpoints.way_to(at);
+        let received = Mutex::new(None);
+        let first = self.send_once(choice, at, request, &received);
+        if request.method != Method::GET || self.endpoints.is_bundled() {
+            return first.await;
+        }
+        let copy = async {
+            self.endpoints.count_probe();
+            match Box::pin(self.send_once(choice, at, request, &Mutex::new(None))).await {
+                Err(_) => std::future::pending().await,
+                response => response,
+            }
+        };
+        Hedge::run_while_still(&self.body_hedge, || *received.lock(), first, copy).await
+    }
+
+    /// Notes in `received` when the last bytes of the answer came.
+    async fn send_once(
+        &self,
+        choice: usize,
+        at: usize,
+        request: &Request<'_>,
+        received: &Mutex<Option<Instant>>,
+    ) -> Result<Response, Fault> {
+        let ((client, origin), is_buffered) =
+            (self.endpoints.way_to(at), request.body.len() >= BUFFERED_BYTES);
         let moved = Arc::new(Mutex::new(Instant::now()));
         let signed = self.sign(choice, at, origin, request, &moved).await?;
         let exchange = async {
@@ -211,6 +248,7 @@ impl Sender {
                 Vec::with_capacity(response.content_length().unwrap_or(0).min(TRUSTED_LENGTH) as usize);
             let mut is_cut_short = false;
             loop {
+                *received.lock() = Some(Instant::now());
                 let is_range = response.status() == StatusCode::PARTIAL_CONTENT;
                 let chunk = match request.may_be_cut_short && is_range && body.is_empty() {
                     true => timeout(FIRST_BYTE_PATIENCE, response.chunk()).await.ok(),
@@ -238,16 +276,30 @@ impl Sender {
             Ok(Response { asked, status: response.status(), headers, body: body.into(), is_cut_short })
         };
         let stalled = async {
-            let due = || *moved.lock() + STALL_TIMEOUT;
+            let due = || {
+                *moved.lock() + STALL_TIMEOUT * (1 << if is_buffered { *self.doublings.lock() } else { 0 })
+            };
             while due() > Instant::now() {
                 sleep_until(due()).await;
             }
         };
-        tokio::select! {
+        let began = Instant::now();
+        let response = tokio::select! {
             biased;
-            response = exchange => response,
-            () = stalled => Err(self.endpoints.silence_of(at)),
+            response = exchange => Some(response),
+            () = stalled => None,
+        };
+        if is_buffered {
+            let mut doublings = self.doublings.lock();
+            match response {
+                None => *doublings = MOST_DOUBLINGS.min(*doublings + 1),
+                Some(Ok(_)) if began.elapsed() < STALL_TIMEOUT / 2 => {
+                    *doublings = doublings.saturating_sub(1)
+                }
+                Some(_) => {}
+            }
         }
+        response.unwrap_or_else(|| Err(self.endpoints.silence_of(at)))
     }
 
     /// Waits for the head of the answer. Only one copy's body is read, so a large object does not come twice.

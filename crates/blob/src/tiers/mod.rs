@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{Bucket, Listed, Object, StoreError};
 
@@ -21,6 +21,8 @@ use crate::{Bucket, Listed, Object, StoreError};
 const AWAY_AFTER: Duration = Duration::from_secs(2);
 /// After this long, reads fail at once. Each would otherwise wait out its patience, one after another.
 const NO_READS_AFTER: Duration = Duration::from_secs(10);
+/// While it does not answer.
+const PROBE_EVERY: Duration = Duration::from_secs(10);
 /// A put that has a way out waits that long, and a second more for each this many bytes.
 const SLOWEST_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
 /// Deletes that wait for the segment store. Further ones are left to the sweep after a shard's next takeover.
@@ -46,6 +48,7 @@ pub(crate) struct SegmentStore {
     /// The ID of the mark that it last showed as the chosen one.
     proven: Mutex<Option<u64>>,
     postponed_deletes: Mutex<Vec<String>>,
+    probed_at: Mutex<Option<Instant>>,
 }
 
 impl SegmentStore {
@@ -56,6 +59,7 @@ impl SegmentStore {
             standing: Mutex::new(Standing::Unused),
             proven: Mutex::default(),
             postponed_deletes: Mutex::default(),
+            probed_at: Mutex::default(),
         }
     }
 
@@ -104,9 +108,23 @@ impl<'a> Segments<'a> {
     where
         F: Future<Output = Result<Option<T>, StoreError>>,
     {
+        if self.are_tiered() && self.silence() > NO_READS_AFTER {
+            self.probe().await;
+        }
         match self.store.filter(|_| self.are_tiered() && self.silence() > NO_READS_AFTER) {
             Some(store) => Err(store.blame(StoreError::Unavailable("it does not answer".into()))),
             None => Ok(self.ask(get).await?.flatten()),
+        }
+    }
+
+    /// Asks the segment store a small question, unless that has been done lately. One long transfer looks like silence too.
+    pub async fn probe(self) {
+        let Some(store) = self.store.filter(|_| self.silence() > AWAY_AFTER / 2) else { return };
+        if store.probed_at.lock().is_none_or(|at| at.elapsed() > PROBE_EVERY) {
+            *store.probed_at.lock() = Some(Instant::now());
+            if let Ok(Ok(_)) = timeout(AWAY_AFTER, self.ask(|store| store.get(pairing::MARK))).await {
+                *store.probed_at.lock() = None;
+            }
         }
     }
 
@@ -213,6 +231,11 @@ impl<'a> Segments<'a> {
 
     /// Deletes from both tiers. What the segment store does not take now waits for [`Self::catch_up`].
     pub async fn delete_all(self, keys: &[String]) -> Result<(), StoreError> {
+        self.try_to_delete(keys).await.map(drop)
+    }
+
+    /// The same, and returns whether they are gone. Only this process knows of those that wait.
+    pub async fn try_to_delete(self, keys: &[String]) -> Result<bool, StoreError> {
         self.main.delete_all(keys).await?;
         if let Some(store) = self.store
             && (self.is_away() || self.ask(|store| store.delete_all(keys)).await.is_err())
@@ -220,8 +243,9 @@ impl<'a> Segments<'a> {
             let mut postponed = store.postponed_deletes.lock();
             let room = MAX_POSTPONED_DELETES.saturating_sub(postponed.len());
             postponed.extend(keys.iter().take(room).cloned());
+            return Ok(false);
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Finds out whether a segment store that was away is back, and makes the deletes that have waited for it. Only one

@@ -92,6 +92,12 @@ impl Draft<'_> {
             Some((database, table, first)) => (Scope::Table(database, table), first),
             None => {
                 check_writable("table", name)?;
+                if name.contains('\0') {
+                    let why = format!(
+                        "invalid table name {name:?}: line protocol cannot write one that holds a NUL"
+                    );
+                    return Err(Refusal::Invalid(why).into());
+                }
                 found.map_or(Ok(()), |(database, _)| self.check_not_defined(database, name))?;
                 let count = found.map_or(0, |(_, count)| count as usize) + 1;
                 within(count, limits.tables_per_database, || format!("tables in database '{database}'"))?;

@@ -83,7 +83,8 @@ impl Terms {
         for graft in Vec::from_iter(grafts.filter(|it| self.catalog.has_outlasted_its_past(it))) {
             let stand_ins = keeper.bucket.list(&keys::stand_ins(id), None).await?;
             let stand_ins = Vec::from_iter(stand_ins.into_iter().map(|it| it.key));
-            let objects = objects_of_graft(&keeper.bucket, keeper.cluster, &graft, &stand_ins).await?;
+            let objects =
+                objects_of_graft(&keeper.bucket, keeper.cluster, (&graft, &self.catalog), &stand_ins).await?;
             read.extend(objects.into_iter().map(|it| it.0));
         }
         Ok(read)
@@ -161,7 +162,11 @@ impl Terms {
         if is_over && catalog.is_database_dropped(id) && catalog.borrowers_of(id).next().is_some() {
             segments.extend(keeper.files().of_database(id).await?.into_iter().filter(|key| !is_lent(key)));
         }
-        tiers.delete_all(&segments).await?;
+        // A marker is the only lasting record that its segment is to go.
+        if !tiers.try_to_delete(&segments).await? {
+            let left = BTreeSet::from_iter(&segments);
+            spent.retain(|key| keys::marked_segment(key).is_none_or(|it| !left.contains(&it)));
+        }
         tiers.delete_all(&spent).await?;
         if is_partial { Ok(()) } else { self.forget_finals(keeper, id, oldest_reel).await }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use windlass_base::{DatabaseId, Sequence, StreamId};
-use windlass_catalog::{Catalog, Cut};
+use windlass_catalog::{Catalog, Cut, Entry};
 use windlass_cuts::Lull;
 use windlass_files::Error;
 use windlass_log::stored::entry_key;
@@ -37,7 +37,11 @@ pub(super) async fn check_landing(
         sleep(Duration::from_nanos((NOTED_WITHIN - age).unsigned_abs())).await;
     }
     let now = keeper.log.fresh().await?;
-    let Some(noted) = now.cut_landed_by(cut.sequence) else { return Ok(()) };
+    let noted = match now.cut_landed_by(cut.sequence) {
+        None => unnoted_landing(keeper, &now, cut).await?,
+        noted => noted,
+    };
+    let Some(noted) = noted else { return Ok(()) };
     let landed =
         keeper.past().cut_after(&now, cut.sequence).await?.map_or(noted, |next| next.time.min(noted));
     // A slot that is stamped lower was on its way before the cut was.
@@ -52,6 +56,22 @@ pub(super) async fn check_landing(
     let owed =
         earlier.and_then(|it| Some(now.cut_owed_since(it.sequence)?.max(it.time).saturating_add(MARGIN)));
     Err(Unrestored::Uncut([owed.unwrap_or(i64::MAX).min(cut.time - 1), landed]))
+}
+
+/// When a cut was stored, if that was late and its author has ended, perhaps before it could note that. The entry before tells
+/// how the store's dates stand to the nodes'.
+async fn unnoted_landing(keeper: &Keeper, now: &Catalog, cut: Cut) -> Result<Option<i64>, Error> {
+    let dated = async |sequence| {
+        let object = keeper.bucket.get(&entry_key(sequence)).await?;
+        Ok::<_, Error>(object.and_then(|it| Some((Entry::decode(it.body).ok()?.author, it.modified))))
+    };
+    let (own, before) = futures::try_join!(dated(cut.sequence), dated(Sequence(cut.sequence.0 - 1)))?;
+    let Some(((author, stored), (earlier, then))) = own.zip(before) else { return Ok(None) };
+    let delay =
+        stored.saturating_sub(author.wall_time).saturating_sub(then.saturating_sub(earlier.wall_time));
+    // Each of the two dates may be rounded down to a second.
+    let is_late = delay > 2 * MARGIN && now.has_departed(author.incarnation);
+    Ok(is_late.then(|| author.wall_time.saturating_add(delay).saturating_add(MARGIN)))
 }
 
 /// Refuses a state that lacks rows which the store has had since well before `time`. Their writer notes that too, but may

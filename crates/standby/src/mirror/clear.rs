@@ -38,7 +38,7 @@ pub(super) fn may_come_into_use(key: &str, catalog: &Catalog) -> bool {
 
 /// These hold no rows, and are as true for a later past as for an earlier one.
 fn is_of_any_past(key: &str) -> bool {
-    keys::BEGUN.contains(&key) || key.starts_with("past/catalog/packs/")
+    keys::BEGUN.contains(&key) || key.starts_with(keys::ANCHOR_PACKS)
 }
 
 impl Mirror {

@@ -309,6 +309,12 @@ impl Mirror {
             Request::Report => {}
             Request::Beat { run, oldest } => drop(self.beats.lock().insert(run, (Instant::now(), oldest))),
             Request::Copy { from, keys } => return self.fetch_and_store(&from, keys).await.map(Reply::Gone),
+            Request::Segment(key) => {
+                let _turn = self.site.transfers.acquire().await;
+                return Ok(Reply::Objects(vec![
+                    self.site.bucket.segments().get(&key).await?.map(|it| it.body),
+                ]));
+            }
             _ => return Err(unavailable("the site that it follows is a standby too")),
         }
         let promotions = self.shown().map(|it| it.catalog.promotions().collect()).unwrap_or_default();

@@ -1,5 +1,6 @@
 //! A member's part: answering standbys, and watching them. It keeps nothing back for them, so none can hold it up.
 
+mod mend;
 mod offer;
 mod switch;
 mod watch;
@@ -16,6 +17,7 @@ use windlass_catalog::records::REPRIEVE;
 use windlass_catalog::{Change, SiteChange, SiteId, Withdrawals};
 use windlass_cuts::Past;
 use windlass_log::Log;
+use windlass_shard::Shards;
 use windlass_stream::Streams;
 
 pub(crate) use self::offer::FULL;
@@ -41,7 +43,8 @@ pub(crate) struct Primary {
 }
 
 impl Primary {
-    pub async fn start(env: &Env, site: Arc<Shared>, log: Log, streams: Streams) -> Result<Arc<Self>> {
+    pub async fn start(env: &Env, site: Arc<Shared>, log: Log, shards: Shards) -> Result<Arc<Self>> {
+        let streams = shards.streams().clone();
         let primary = Arc::new(Self { env: env.clone(), site, log, streams, heard: Mutex::default() });
         let (catalog, bucket) = (primary.log.current(), &primary.site.bucket);
         if catalog.standbys().next().is_some() || catalog.closure().is_some() {
@@ -52,6 +55,8 @@ impl Primary {
         }
         env.spawn(primary.clone().watch());
         env.spawn(primary.clone().end_abandoned_switches());
+        let mender = primary.clone();
+        env.spawn(async move { mender.keep_mending(shards).await });
         Ok(primary)
     }
 
@@ -90,7 +95,7 @@ impl Primary {
                 self.entries(has.0.next(), present.sequence()).await.map(Reply::Entries)
             }
             Request::Skim(has) => self.skim(has).await.map(Reply::Skimmed),
-            Request::Copy { .. } | Request::Beat { .. } => {
+            Request::Copy { .. } | Request::Beat { .. } | Request::Segment(_) => {
                 Err(crate::unavailable("it is of the primary site now"))
             }
         }

@@ -26,7 +26,7 @@ pub async fn run(router: Arc<Router>) -> anyhow::Result<()> {
         }
         for group in router.groups.all().into_iter().filter(|group| group.must_drop_revived()) {
             if revived::drop_own(&router, &group).await.is_ok() {
-                group.set_may_hold_revived(false);
+                group.set_may_hold_revived(false).await?;
             }
         }
         next_beat(LOOK_EVERY).await;

@@ -32,6 +32,8 @@ pub struct Mark {
     pub floor: LogId,
     /// The number of the last run on this disk. 0.8.0 and earlier drop it too.
     pub run: u64,
+    /// The replica has gone on from a loss, and has yet to look for deleted keys that have come back. 0.9.0 and earlier drop it.
+    pub may_hold_revived: bool,
 }
 
 impl Default for Mark {
@@ -43,6 +45,7 @@ impl Default for Mark {
             keeps_files: false,
             floor: ORIGIN,
             run: 0,
+            may_hold_revived: false,
         }
     }
 }
@@ -55,6 +58,8 @@ impl Mark {
             bytes.extend(encode(&stamp.digest()));
             bytes.extend(Some(self.floor).filter(|it| *it > ORIGIN || self.run > 0).iter().flat_map(encode));
             bytes.extend(Some(self.run).filter(|it| *it > 0).iter().flat_map(encode));
+            bytes
+                .extend(Some(true).filter(|_| self.may_hold_revived && self.run > 0).iter().flat_map(encode));
         }
         [encode(&(bytes.len() as u32, crc32fast::hash(&bytes))), bytes].concat()
     }
@@ -65,8 +70,9 @@ impl Mark {
         let mut bytes = take(&mut bytes, len as usize).ok().filter(|bytes| crc32fast::hash(bytes) == sum)?;
         let ((applied, synced), (forgetful, keeps_files)) = Codec::get(&mut bytes).ok()?;
         let (stamp, floor) = (u64::get(&mut bytes).ok(), LogId::get(&mut bytes).unwrap_or(ORIGIN));
-        let run = u64::get(&mut bytes).unwrap_or(0);
-        Some((Self { applied, synced, forgetful, keeps_files, floor, run }, stamp))
+        let (run, may_hold_revived) =
+            (u64::get(&mut bytes).unwrap_or(0), bool::get(&mut bytes).unwrap_or(false));
+        Some((Self { applied, synced, forgetful, keeps_files, floor, run, may_hold_revived }, stamp))
     }
 
     pub fn load(path: &Path, own: Option<Stamp>) -> io::Result<Option<Self>> {

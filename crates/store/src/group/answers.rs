@@ -20,9 +20,7 @@ impl Group {
                 self.note_survey();
                 self.answers_surveys().then(|| self.standing())
             }
-            ToGroup::Ask(ask @ (Ask::Ticket | Ask::Keep(..) | Ask::Vouch(_))) => {
-                self.answer_as_keeper(from.slot, &ask)
-            }
+            ToGroup::Ask(ask @ (Ask::Keep(..) | Ask::Vouch(_))) => self.answer_as_keeper(from.slot, &ask),
             ToGroup::Ask(ask) => Some(Box::pin(self.tell(ask)).await),
             ToGroup::Execute(operation) => {
                 Some(self.execute(operation).await.map_or_else(Reply::Refused, Reply::Outcome))

@@ -5,6 +5,8 @@
 //! asks how far the root group's log has got, and as the leader takes no route from before that. This is checked before
 //! an entry is logged, so that replicas of any release still apply the log alike.
 
+use std::io;
+
 use super::Group;
 use crate::command::{Operation, Query};
 use crate::layout::GroupId;
@@ -41,9 +43,13 @@ impl Group {
         *fence = Fence { era, version, is_in_doubt: false, ..*fence };
     }
 
-    /// It may be set only before the replica takes part.
-    pub fn set_may_hold_revived(&self, is_so: bool) {
+    /// It may be set only before the replica takes part, and outlasts this run.
+    pub async fn set_may_hold_revived(&self, is_so: bool) -> io::Result<()> {
+        if self.storage.mark.lock().may_hold_revived != is_so {
+            self.storage.change_mark(|mark| mark.may_hold_revived = is_so).await?;
+        }
         self.fence.lock().may_hold_revived = is_so;
+        Ok(())
     }
 
     pub fn must_drop_revived(&self) -> bool {

@@ -205,7 +205,7 @@ impl Group {
                 Reply::Sizes(blocking(move || sizes::count(&state)).await)
             }
             Ask::Body(id) => Reply::Chunk(self.storage.body_of(id).await),
-            Ask::Ticket | Ask::Keep(..) | Ask::Vouch(_) => Reply::Declined,
+            Ask::Keep(..) | Ask::Vouch(_) => Reply::Declined,
         }
     }
 }

@@ -7,7 +7,6 @@
 //! started on the operator's word has done neither, and the keeper hears of it from whichever replica it [meets](super::meeting) first.
 //!
 //! Word that is held up on its way could arrive after that. So it bears a ticket, which the keeper changes as it forgets.
-//! A keeper of 0.6.0 or earlier gives none.
 
 use futures::future::join_all;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -76,9 +75,10 @@ impl Group {
         // Nothing lets it take part again without this lock.
         std::mem::forget(self.installing.lock().await);
         self.runs.lock().stage = Stage::Parted;
-        let keeper = self.meet_all().await.into_iter().find_map(|slot| self.runs.lock().ticket_of(slot));
-        // Whoever claims the word passes through one replica alone, so the other's ticket would still bear the memo out.
-        let keeper = self.remove_memo().ok().and(keeper);
+        let met = self.meet_all().await;
+        let keeper = met.iter().find_map(|&slot| self.runs.lock().ticket_of(slot));
+        // Whoever claims the word passes through the keeper alone, so no other's ticket may still bear the memo out.
+        self.strike_tickets(|_, giver| keeper.is_some_and(|it| it.0 != giver));
         let end = {
             let log = &mut *self.storage.log.lock();
             log.takes_part = false;
@@ -89,7 +89,12 @@ impl Group {
         if let Some(((slot, ticket), word)) =
             keeper.zip(self.word().filter(|it| self.reaches_floor(Some(it.last))))
         {
-            self.peers.ask(slot, self.id, Ask::Keep(ticket, word)).await;
+            let is_kept =
+                matches!(self.peers.ask(slot, self.id, Ask::Keep(ticket, word)).await, Some(Reply::Done));
+            // A word is spent by its claim, and a memo is not. So beside a peer that is away, that stays for a start that crashes.
+            if is_kept && met.len() == self.others().count() {
+                _ = self.remove_memo();
+            }
         }
     }
 
@@ -114,7 +119,7 @@ impl Group {
                 (kept == claimed && self.word()?.members == claimed.members)
                     .then(|| Reply::Account(self.own_account()))
             }
-            _ => Some(Reply::Ticket(parting.ticket())),
+            _ => None,
         }
     }
 }

@@ -144,7 +144,11 @@ impl Group {
             self.peers.set_untold_loss(true);
         }
         // One that comes late to a loss cannot tell it from an earlier one, but for its flag.
-        self.set_may_hold_revived(self.peers.level() > 2 && (follows_a_loss || self.peers.accepts_loss));
+        let is_owed = self.storage.mark.lock().may_hold_revived;
+        self.set_may_hold_revived(
+            is_owed || self.peers.level() > 2 && (follows_a_loss || self.peers.accepts_loss),
+        )
+        .await?;
         // Not committed: if that ballot made this replica the leader, it must not resume as one, since it
         // may have forgotten entries that it sent out.
         let voted = self.storage.log.lock().set_vote(Vote { leader_id: ballot, committed: false });

@@ -6,6 +6,9 @@
 //! A store goes on beside one of them. Two could be a majority, so beside two it stops until the operator has chosen.
 
 use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -17,6 +20,20 @@ use crate::roster::{Generation, Roster};
 
 /// A process of another history counts as stopped once it has been silent for this long.
 const GONE_AFTER: Duration = Duration::from_secs(3);
+
+/// A store that was founded on empty folders heeds an older one for this long, however often it is restarted.
+const DOUBTED_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+const FOUNDED: &str = "founded";
+
+/// Notes in a process's folder that it `began_blank`, and returns whether any run has done so lately.
+pub(super) fn was_founded_lately(dir: &Path, began_blank: bool) -> io::Result<bool> {
+    let sign = dir.join(FOUNDED);
+    if began_blank {
+        File::create(&sign)?.sync_all()?;
+    }
+    let age = sign.metadata().and_then(|it| it.modified()).map(|it| it.elapsed().unwrap_or_default());
+    Ok(age.is_ok_and(|it| it < DOUBTED_FOR))
+}
 
 impl Peers {
     /// Fails if the roster that came from `from` is of another history. One in which nobody has joined gives way instead.
@@ -73,12 +90,13 @@ impl Peers {
     }
 
     /// Takes note of a process whose roster does not merge with ours. If it is of a later ring of a store whose first was at
-    /// these addresses, this run may have founded a store only because it lacked its disk.
+    /// these addresses, this process may have founded a store only because it lacked its disk.
     pub(super) fn note_stranger(&self, from: Slot, ours: &Roster, theirs: &Roster) {
         let is_in_our_place = ours.members.iter().zip(&theirs.members).all(|(a, b)| a.address == b.address);
         let is_of_a_later_ring =
             from.index() >= ours.members.len() && theirs.generation(from) > Generation(0);
-        let has_founded = self.began_blank && ours.generation(self.me) == Generation(1);
+        let has_founded =
+            (self.began_blank || self.was_founded_lately) && ours.generation(self.me) == Generation(1);
         if has_founded && ours.store != theirs.store && is_in_our_place && is_of_a_later_ring {
             self.elders.lock().insert(from, Instant::now());
         }

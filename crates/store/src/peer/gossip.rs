@@ -123,6 +123,7 @@ impl Peers {
             tls,
             roster_path: path,
             began_blank: roster.store.is_none(),
+            was_founded_lately: super::forks::was_founded_lately(&args.dir, roster.store.is_none())?,
             roster: Mutex::new(roster),
             stored_zones: Mutex::new(zones::load(&args.dir)),
             has_heard: false.into(),

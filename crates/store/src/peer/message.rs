@@ -189,16 +189,14 @@ pub enum Ask {
     /// The body of an entry that it has not applied.
     Body(LogId),
     Sizes,
-    /// These three are `group::parting`'s.
-    Ticket,
+    /// These two are `group::parting`'s.
     Keep(u64, Word),
     Vouch(Word),
 }
-codec!(enum Ask { 1 => Account, 2 => Remains, 3 => Body(id), 4 => Sizes, 5 => Ticket, 6 => Keep(ticket, word), 7 => Vouch(word) });
+codec!(enum Ask { 1 => Account, 2 => Remains, 3 => Body(id), 4 => Sizes, 6 => Keep(ticket, word), 7 => Vouch(word) });
 
 #[derive(Debug)]
 pub enum Reply {
-    Greeted(Roster, Health),
     /// Nothing was done.
     Declined,
     Done,
@@ -218,14 +216,12 @@ pub enum Reply {
     Chunk(Option<Body>),
     Account(Account),
     Remains(Box<State>, Vec<EntryHead>),
-    /// Answers any greeting from a binary of level 2.
+    /// Answers any greeting.
     GreetedSeated(Box<(Roster, Seating)>, Health, Box<Profile>),
     Sizes(Sizes),
-    Ticket(u64),
     Met(Box<Introduction>),
 }
 codec!(enum Reply {
-    1 => Greeted(roster, health),
     2 => Declined,
     3 => Done,
     4 => Standing { vote, last },
@@ -239,7 +235,6 @@ codec!(enum Reply {
     12 => Remains(state, heads),
     13 => GreetedSeated(roster, health, profile),
     14 => Sizes(sizes),
-    15 => Ticket(ticket),
     16 => Met(introduction),
 });
 

@@ -123,6 +123,8 @@ pub struct Peers {
     roster: Mutex<Roster>,
     /// Whether this run began on a folder that was of no store.
     began_blank: bool,
+    /// This run did, or a recent one.
+    was_founded_lately: bool,
     /// Whether any roster of this store has reached this run.
     has_heard: AtomicBool,
     /// As in the file [`zones`].

@@ -12,7 +12,7 @@ use windlass_base::{HashSet, Sequence, StreamId};
 use windlass_catalog::{Catalog, Graft, GraftKind};
 use windlass_cuts::keys::{self, Kept};
 use windlass_cuts::{Past, PastError};
-use windlass_shard::objects_of_graft;
+use windlass_shard::{lists_of_graft, objects_of_graft};
 
 use crate::message::{Request, contents};
 use crate::mirror::Mirror;
@@ -56,7 +56,9 @@ fn reads_reels(catalog: &Catalog, graft: &Graft) -> bool {
 /// Whether an object of the past may be one that was copied for them.
 pub(in crate::mirror) fn may_need(catalog: &Catalog, key: &str) -> bool {
     match Kept::parse(key) {
-        Some((_, Kept::Parts { id, .. })) => pending(catalog).any(|it| it.id == id),
+        Some((_, list @ Kept::Parts { .. })) => {
+            pending(catalog).any(|it| lists_of_graft(&it, catalog).contains(&list))
+        }
         Some((database, Kept::Instead { .. })) => pending(catalog).any(|it| it.source == database),
         _ => keys::parse_contents(key).is_some() && pending(catalog).any(|it| reads_reels(catalog, &it)),
     }
@@ -98,7 +100,7 @@ impl Mirror {
                 state.due.drain(..count);
             } else if !state.has_parts {
                 // The lists and volumes that have come name more.
-                let objects = self.objects_of(&state.grafts).await?;
+                let objects = self.objects_of(&state.grafts, catalog).await?;
                 state.want(objects);
                 state.has_parts = state.due.is_empty();
             } else if let Some(reels) = self.reels_of(&with_reels, &mut state.then).await? {
@@ -148,13 +150,15 @@ impl Mirror {
         Ok(Some(objects))
     }
 
-    async fn objects_of(&self, grafts: &[Graft]) -> Result<Vec<Wanted>> {
+    async fn objects_of(&self, grafts: &[Graft], catalog: &Catalog) -> Result<Vec<Wanted>> {
         let mut objects = Vec::new();
         for graft in grafts {
             let listed =
                 contents!(self.ask_primary(&Request::List(keys::stand_ins(graft.source))).await?, Listing)?;
             let stand_ins = Vec::from_iter(listed.into_iter().map(|it| it.0));
-            objects.extend(objects_of_graft(&self.site.bucket, self.cluster, graft, &stand_ins).await?);
+            objects.extend(
+                objects_of_graft(&self.site.bucket, self.cluster, (graft, catalog), &stand_ins).await?,
+            );
         }
         Ok(objects)
     }

@@ -6,6 +6,8 @@ Found by an independent tester of 0.9.0.
 
 **Cause, as the tester read it.** `Segments::delete_all` (crates/blob/src/tiers/mod.rs) returns `Ok` for deletes that it has only noted in memory. The janitor (crates/past/src/janitor/ clean.rs) then deletes the segment's marker, which is the only lasting record that it is to go.
 
-**Attempts.** None yet.
+**Fix.** The janitor keeps a segment's marker until the segment store has taken the delete.
+
+**Cost.** The delete is sent again at each pass meanwhile.
 
 **Test.** `tests/bugs/blobs/bug_put_off_delete_leaves_erased_rows_on_s3.py`.
