@@ -1,6 +1,6 @@
 //! What only the old site has, and no merge can hand over. It goes into files, or keeps `rejoin` from going on.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde_json::{Value, json};
 use windlass_server::api::sites::{StrandedFigures, StrandedView, WholeTable};
@@ -67,14 +67,23 @@ async fn count(site: &Client, database: &str, from: &str, times: &str) -> Result
     }
 }
 
-/// Writes the whole tables to files that `file` names by their ends.
+/// Writes the whole tables to files that `file` names by their ends. One that fails does not keep the others out.
 pub async fn export(old: &Client, tables: &[WholeTable], file: impl Fn(&str) -> RowFile) -> Result<()> {
     let (mut lines, mut names) = (file("-whole.lp"), Vec::new());
+    let mut failures = Vec::new();
     for (number, table) in tables.iter().enumerate() {
         let (name, mut own) =
             (format!("{}.{}", table.database, table.table), file(&format!("-{}.csv", number + 1)));
         let into = if table.has_time { &mut lines } else { &mut own };
-        export_one(old, table, into).await.with_context(|| format!("{name} cannot be exported"))?;
+        match export_one(old, table, into).await.map_err(|why| format!("{why:#}")) {
+            Ok(()) => {}
+            // Such a table shows no row.
+            Err(why) if why.contains("needs a field") => continue,
+            Err(why) => {
+                failures.push(format!("{name}: {why}"));
+                continue;
+            }
+        }
         match own.finish()? {
             Some(path) => println!("{name}, a table without time, is kept in {}.", path.display()),
             None => names.extend(table.has_time.then_some(name)),
@@ -87,6 +96,7 @@ pub async fn export(old: &Client, tables: &[WholeTable], file: impl Fn(&str) -> 
             listed(&names)
         );
     }
+    ensure!(failures.is_empty(), "these tables cannot be exported:{}", listed(&failures));
     Ok(())
 }
 

@@ -155,6 +155,8 @@ impl Promotion {
     }
 }
 
+const FARTHEST_LOST_ID: u64 = 10_000;
+
 impl Reach {
     pub(crate) fn generation_of(&self, stream: StreamId) -> u64 {
         self.generations.iter().find(|it| it.0 == stream).map_or(0, |it| it.1)
@@ -167,6 +169,24 @@ impl Reach {
             || self.next_shard > catalog.next.shard
             || self.last_stream > catalog.streams.last
             || self.generations.iter().any(is_open)
+    }
+
+    /// Takes in the IDs of an object that entries after `catalog` have left. Those far beyond it are no node's.
+    pub fn take_in(
+        &mut self,
+        catalog: &Catalog,
+        ids: (Option<DatabaseId>, Option<ShardId>, Option<StreamId>),
+    ) {
+        let is_near = |id: u64, next: u64| id < next + FARTHEST_LOST_ID;
+        if let Some(id) = ids.0.filter(|it| is_near(it.0.into(), catalog.next.database.0.into())) {
+            self.next_database = self.next_database.max(DatabaseId(id.0 + 1));
+        }
+        if let Some(id) = ids.1.filter(|it| is_near(it.0.into(), catalog.next.shard.0.into())) {
+            self.next_shard = self.next_shard.max(ShardId(id.0 + 1));
+        }
+        if let Some(id) = ids.2.filter(|it| is_near(it.0.into(), catalog.streams.last.0.into())) {
+            self.last_stream = self.last_stream.max(id);
+        }
     }
 
     /// What this and `newer` reach, for a standby that has come as far as `shown`.

@@ -1,6 +1,6 @@
 //! Giving up the last entries of the catalog, when they are lost and no backup has them.
 //!
-//! The IDs that they gave out will be given again, so no row that may name one can stay: it could turn up in
+//! The IDs of their tables and fields will be given again, so no row that may name one can stay: it could turn up in
 //! another table or field. Empty entries then take their places, which keeps later epochs above every claim. Those are
 //! put last, so a run that is cut short leaves nothing misfiled, and the next goes on.
 
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use windlass_base::{ColumnId, DatabaseId, Env, Sequence, TableId};
 use windlass_blob::{Bucket, Created, StoreError};
-use windlass_catalog::{Author, Draft, Limits, SUPPORTED_LEVEL};
+use windlass_catalog::{Author, Reach};
 use windlass_files::layout::{WAL_ROOT, manifest_key, parse_wal_key};
 use windlass_files::wal::format::Identity;
 use windlass_files::{Damage, Error};
@@ -49,7 +49,7 @@ pub(super) async fn give_up(
     let outcome = outcome_of(accept_loss);
     let remains = Remains::find(census).await?;
     if accept_loss {
-        // Epochs and the IDs of shards are given out again. The next owners put them anew.
+        // Epochs are given out again, and the IDs of shards may be. The next owners put them anew.
         let landmarks = census.bucket.list(windlass_blob::SHARD_LANDMARKS, None).await?;
         census.bucket.delete_all(&Vec::from_iter(landmarks.into_iter().map(|it| it.key))).await?;
     }
@@ -82,7 +82,7 @@ pub(super) async fn give_up(
         check_end(census, end).await?;
         remains.delete(census).await?;
         stream_ends::fit(census, &Vec::from_iter(census.catalog.streams().map(|it| &**it))).await?;
-        fill(census, last).await?;
+        fill(census, last, &remains.reach(&census.catalog)).await?;
     }
     tell(&first, None, &outcome(vec![UNDONE.into()]));
     Ok(())
@@ -311,19 +311,15 @@ async fn empty(census: &Census, id: SlotId, index: SlotIndex) -> Result<(), Stor
     census.bucket.put(&id.key(), head.encode(census.catalog.cluster(), std::iter::empty())).await
 }
 
-/// Adds entries that change nothing, up to `last`.
-async fn fill(census: &Census, last: Sequence) -> Result<(), StoreError> {
-    let mut catalog = census.catalog.clone();
-    while catalog.sequence() < last {
-        let author =
-            Author { nonce: census.env.random(), wall_time: census.env.wall_nanos(), ..Author::default() };
-        let entry = Draft::new(&catalog, Limits::default(), &mut |_| None).seal(author);
+/// Adds entries up to `last`, which only pass over the IDs within `reach`.
+async fn fill(census: &Census, last: Sequence, reach: &Reach) -> Result<(), StoreError> {
+    let author =
+        Author { nonce: census.env.random(), wall_time: census.env.wall_nanos(), ..Author::default() };
+    for entry in census.catalog.passing_over(reach, last, author).1 {
         let key = entry_key(entry.sequence);
-        if let Created::Lost(_) = census.bucket.create(&key, entry.object.clone()).await? {
+        if let Created::Lost(_) = census.bucket.create(&key, entry.object).await? {
             return Err(overtaken(&key));
         }
-        catalog =
-            catalog.apply(&entry, SUPPORTED_LEVEL).expect("an empty entry follows the catalog that made it");
     }
     Ok(())
 }

@@ -181,7 +181,7 @@ impl Catalog {
         }
     }
 
-    /// The entries that follow a promotion's so that the log has the entry `last`, and gives out no ID within `reach`. They depend
+    /// The entries that follow a promotion or a loss so that the log has the entry `last`, and gives out no ID within `reach`. They depend
     /// on nothing else, so each leader puts the same bytes. Also returns the catalog after them.
     pub fn passing_over(&self, reach: &Reach, last: Sequence, author: Author) -> (Self, Vec<Entry>) {
         let author = Author { nonce: author.nonce, wall_time: author.wall_time, ..Author::default() };

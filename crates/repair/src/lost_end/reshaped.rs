@@ -1,6 +1,6 @@
 //! Fitting the shards to a catalog that has lost a split, a merge or a new order.
 //!
-//! The IDs of those shards, orders and streams will be given out again, so nothing may keep one. But their segments may be
+//! The IDs of those shards, orders and streams are unknown to it, so nothing may keep one. But their segments may be
 //! all that is left of older rows. So each shard that the catalog has is made the heir of its own heirs.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use windlass_base::{DatabaseId, Sequence, ShardId, StreamId};
 use windlass_blob::LANDMARKS;
-use windlass_catalog::{Region, Shard};
+use windlass_catalog::records::SKIP_IDS;
+use windlass_catalog::{Catalog, Reach, Region, Shard};
 use windlass_cuts::keys::{self, Kept};
 use windlass_files::layout::NO_SHARD;
 use windlass_files::layout::{SHARD_ROOT, WAL_ROOT, database_of, manifest_key, shard_of};
@@ -113,6 +114,15 @@ impl Remains {
         manifest.counter = own.map_or(0, |it| it.counter);
         let base = census.bucket.get(&key).await?.map(|it| it.version);
         give_up::put_manifest(census, database, base, manifest).await
+    }
+
+    /// The IDs to pass over, since a delete may land long after it was sent.
+    pub fn reach(&self, catalog: &Catalog) -> Reach {
+        let mut reach = Reach::default();
+        for key in self.unborn.iter().filter(|_| catalog.level() >= SKIP_IDS.level()) {
+            reach.take_in(catalog, (database_of(key), shard_of(key), SlotId::parse(key).map(|it| it.stream)));
+        }
+        reach
     }
 
     pub async fn delete(&self, census: &Census) -> Result<(), Error> {

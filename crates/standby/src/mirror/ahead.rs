@@ -235,7 +235,7 @@ impl Mirror {
     }
 }
 
-/// In place of the erasures that do not fit, their whole databases are hidden.
+/// In place of the erasures that do not fit, their whole databases are hidden. A promotion must not take that for a drop.
 fn bounded(all: Vec<Withdrawal>) -> Vec<Withdrawal> {
     let (mut listed, erasures): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.scope == Scope::Cluster);
     let (mut bytes, mut rest) = (listed.encode().len(), BTreeMap::new());
@@ -247,7 +247,7 @@ fn bounded(all: Vec<Withdrawal>) -> Vec<Withdrawal> {
         }
     }
     let whole =
-        |(scope, sequence)| Withdrawal { sequence, scope, what: Withdrawn::All, may_have_moved: false };
+        |(scope, sequence)| Withdrawal { sequence, scope, what: Withdrawn::All, may_have_moved: true };
     listed.into_iter().chain(rest.into_iter().map(whole)).collect()
 }
 
@@ -259,5 +259,6 @@ fn a_long_list_hides_no_less_than_it_would_in_full() {
     let revocation = of(50_000, Scope::Cluster, Withdrawn::Token([7; 32]));
     let listed = bounded(drops.chain([revocation.clone()]).collect());
     assert!(listed.encode().len() < MAX_BYTES + 64 && listed.contains(&revocation));
-    assert_eq!(listed.last(), Some(&of(49_999, Scope::Database(DatabaseId(1)), Withdrawn::All)));
+    let whole = of(49_999, Scope::Database(DatabaseId(1)), Withdrawn::All);
+    assert_eq!(listed.last(), Some(&Withdrawal { may_have_moved: true, ..whole }));
 }

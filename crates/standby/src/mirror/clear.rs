@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use windlass_base::{HashMap, HashSet};
 use windlass_blob::{Listed, RESTORED_KEY};
 use windlass_catalog::Catalog;
+use windlass_catalog::records::REPRIEVE;
 use windlass_cuts::keys;
 use windlass_log::stored::{self, PACK_DIRECTORY, history_key, keep_keys_of_packs, sequence_of_entry};
 use windlass_shard::{manifest_key, shard_of_manifest};
@@ -33,7 +34,12 @@ pub(super) fn may_come_into_use(key: &str, catalog: &Catalog) -> bool {
         let heir = catalog.heirs_of(shard).next();
         heir.map_or(!catalog.is_shard_dropped(shard), |it| manifest_key(it.database, shard) == key)
     };
-    is_of_any_past(key) || shard_of_manifest(key).is_some_and(is_awaited)
+    is_of_any_past(key) || passes_over(catalog) && shard_of_manifest(key).is_some_and(is_awaited)
+}
+
+/// An older release takes over without that, and would take a manifest of the other history for proof of a lost log.
+fn passes_over(catalog: &Catalog) -> bool {
+    catalog.level() >= REPRIEVE.level()
 }
 
 /// These hold no rows, and are as true for a later past as for an earlier one.
@@ -57,6 +63,7 @@ impl Mirror {
             _ if copied.contains(key) => false,
             Some(sequence) => copied.contains(&history_key(sequence)),
             None if key == WHOLE_LIST => true,
+            None if shard_of_manifest(key).is_some() => !passes_over(&catalog),
             None if key.starts_with(keys::ROOT) => !is_of_any_past(key),
             // The rest is packs of entries, and the checkpoint and the base, which the coordinator stores again if they are lost.
             None if key.starts_with(stored::DIRECTORY) => !key.starts_with(PACK_DIRECTORY),

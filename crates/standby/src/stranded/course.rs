@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use windlass_base::{DatabaseId, Sequence};
-use windlass_catalog::records::{CREATE_DATABASE, DEED, DROP_DATABASE};
+use windlass_catalog::records::{CREATE_DATABASE, DEED, DROP_DATABASE, SHORTENING};
 use windlass_catalog::wire::{Reader, Wire};
 use windlass_catalog::{
     Catalog, Deed, Entry, Happened, Happening, Promotion, Records, Scope, Sought, Withdrawals, family_of,
@@ -23,6 +23,8 @@ pub(super) struct Course {
     pub restored: BTreeSet<DatabaseId>,
     /// What an undrop or an undelete has brought back, of what was gone at the fork.
     pub brought_back: BTreeSet<Scope>,
+    /// Whether a shorter period that could be undone has been set, replaced or ended.
+    pub has_shortenings: bool,
     /// What has been dropped since then.
     dropped: BTreeSet<Scope>,
     /// Oldest first.
@@ -71,6 +73,7 @@ impl Course {
         for record in Records::new(&entry.records).flatten() {
             match (record.id, record.scope) {
                 (DEED, _) if !record.tombstone => self.deeds.push(Deed::decode(record.body)?),
+                (SHORTENING, _) => self.has_shortenings = true,
                 (CREATE_DATABASE, Scope::Database(id)) => {
                     self.created.insert(id);
                     self.names.insert(id, Wire::take(&mut Reader::new(record.body))?);

@@ -4,6 +4,7 @@
 use windlass_catalog::{Catalog, Promotion, Scope};
 use windlass_log::Log;
 
+use super::catalog_at;
 use super::course::Course;
 use crate::Result;
 
@@ -41,6 +42,7 @@ impl Rest {
         course: &Course,
     ) -> Result<Self> {
         let mut rest = Self::default();
+        let at_fork = if course.has_shortenings { Some(catalog_at(log, fork).await?) } else { None };
         // A restore that has not finished has given nobody anything.
         for found in catalog.databases().filter(|it| it.is_whole_at(catalog.sequence())) {
             let (database, before) = (|| found.name.to_string(), (rest.tables.len(), rest.figures.len()));
@@ -55,9 +57,20 @@ impl Rest {
             let back =
                 Vec::from_iter(course.brought_back.iter().filter(|it| it.database() == Some(found.id)));
             let erased = Vec::from_iter(found.final_expiries().filter(|it| it.sequence > fork.after));
-            if is_copy || !back.is_empty() || !erased.is_empty() && !found.rollups().is_empty() {
+            let shortened = at_fork.as_ref().and_then(|it| it.database(found.id));
+            let shortened = shortened.filter(|it| it.shortenings().next().is_some());
+            let shows_more = |id| {
+                shortened.is_some_and(|it| found.shown_from(id, fork.as_of) < it.shown_from(id, fork.as_of))
+            };
+            if is_copy
+                || !back.is_empty()
+                || shortened.is_some()
+                || !erased.is_empty() && !found.rollups().is_empty()
+            {
                 for (name, id) in log.tables(found.id).await?.iter() {
-                    let is_whole = is_copy || back.iter().any(|it| it.table().is_none_or(|it| it.1 == id));
+                    let is_whole = is_copy
+                        || shows_more(id)
+                        || back.iter().any(|it| it.table().is_none_or(|it| it.1 == id));
                     let table = || name.to_string();
                     rest.tables.extend(is_whole.then(|| Whole {
                         database: database(),

@@ -5,7 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use windlass_base::TableId;
-use windlass_catalog::{Catalog, Change, Hint, RowFilter, Scope, TableSchema, Withdrawal, Withdrawn};
+use windlass_catalog::records::UNDOABLE_DELETE;
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{
+    Catalog, Change, Hint, Records, RowDelete, RowFilter, Scope, TableSchema, Withdrawal, Withdrawn,
+};
 use windlass_log::Log;
 
 use super::course::Course;
@@ -108,6 +112,30 @@ pub async fn reprieved(log: &Log) -> Result<Vec<String>> {
     let (catalog, mut all) = (log.current(), Vec::new());
     for (scope, what) in catalog.reprieved() {
         all.push(named(&catalog, (scope, &what), schema_of(log, scope).await?.as_deref()).to_string());
+    }
+    all.extend(lapsing(log, &catalog).await?);
+    Ok(all)
+}
+
+/// The deletions that the last promotion has made below the level of `REPRIEVE`, while they can be taken back.
+async fn lapsing(log: &Log, catalog: &Catalog) -> Result<Vec<String>> {
+    let entry = catalog.promotions().filter(|it| it.from.is_none()).map(|it| it.after.next()).max();
+    let Some(entry) = entry.filter(|&it| catalog.horizon().is_none_or(|cut| cut.sequence <= it)) else {
+        return Ok(Vec::new());
+    };
+    let (entries, mut all) = (log.entries(entry..=entry, usize::MAX).await.unwrap_or_default(), Vec::new());
+    for record in entries.iter().flat_map(|it| Records::new(&it.records).flatten()) {
+        if record.id == UNDOABLE_DELETE
+            && let Ok(delete) = RowDelete::decode(record.body)
+            && let Some(schema) = schema_of(log, record.scope).await?
+            && schema.undoable_deletes().any(|it| it == delete)
+            && catalog
+                .database(schema.database)
+                .is_some_and(|it| it.reprieves().all(|it| it.delete != delete))
+        {
+            let due = named(catalog, (record.scope, &Withdrawn::Rows(delete.rows)), Some(&schema));
+            all.push(format!("{due} (this becomes final when the undo window has passed)"));
+        }
     }
     Ok(all)
 }

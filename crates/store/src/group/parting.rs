@@ -86,9 +86,11 @@ impl Group {
             log.set_vote(Vote { committed: false, ..log.vote() })
         };
         self.storage.synced(end).await;
-        if let Some(((slot, ticket), word)) =
-            keeper.zip(self.word().filter(|it| self.reaches_floor(Some(it.last))))
-        {
+        let Some(word) = self.word().filter(|it| self.reaches_floor(Some(it.last))) else {
+            _ = self.remove_memo();
+            return;
+        };
+        if let Some((slot, ticket)) = keeper {
             let is_kept =
                 matches!(self.peers.ask(slot, self.id, Ask::Keep(ticket, word)).await, Some(Reply::Done));
             // A word is spent by its claim, and a memo is not. So beside a peer that is away, that stays for a start that crashes.
