@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
-use windlass_base::{HashMap, HashSet};
+use windlass_base::{HashMap, HashSet, Level};
 use windlass_blob::{Listed, RESTORED_KEY};
-use windlass_catalog::Catalog;
 use windlass_catalog::records::REPRIEVE;
+use windlass_catalog::{Catalog, Entry};
 use windlass_cuts::keys;
 use windlass_log::stored::{self, PACK_DIRECTORY, history_key, keep_keys_of_packs, sequence_of_entry};
 use windlass_shard::{manifest_key, shard_of_manifest};
@@ -34,12 +34,12 @@ pub(super) fn may_come_into_use(key: &str, catalog: &Catalog) -> bool {
         let heir = catalog.heirs_of(shard).next();
         heir.map_or(!catalog.is_shard_dropped(shard), |it| manifest_key(it.database, shard) == key)
     };
-    is_of_any_past(key) || passes_over(catalog) && shard_of_manifest(key).is_some_and(is_awaited)
+    is_of_any_past(key) || passes_over(catalog.level()) && shard_of_manifest(key).is_some_and(is_awaited)
 }
 
 /// An older release takes over without that, and would take a manifest of the other history for proof of a lost log.
-fn passes_over(catalog: &Catalog) -> bool {
-    catalog.level() >= REPRIEVE.level()
+fn passes_over(level: Level) -> bool {
+    level >= REPRIEVE.level()
 }
 
 /// These hold no rows, and are as true for a later past as for an earlier one.
@@ -57,13 +57,14 @@ impl Mirror {
         // The nodes' notes of how far the log had come no longer hold.
         bucket.put(RESTORED_KEY, format!("rejoin-{:016x}", self.env.random()).into()).await?;
         let catalog = self.copy_catalog(copied).await?;
+        let level = self.level_of_primary().await?.unwrap_or(catalog.level());
         self.seal_slots_ahead_of(&catalog, &own).await?;
         own.extend(bucket.segments().list(keys::ROOT).await?);
         let goes = |key: &String| match sequence_of_entry(key) {
             _ if copied.contains(key) => false,
             Some(sequence) => copied.contains(&history_key(sequence)),
             None if key == WHOLE_LIST => true,
-            None if shard_of_manifest(key).is_some() => !passes_over(&catalog),
+            None if shard_of_manifest(key).is_some() => !passes_over(level),
             None if key.starts_with(keys::ROOT) => !is_of_any_past(key),
             // The rest is packs of entries, and the checkpoint and the base, which the coordinator stores again if they are lost.
             None if key.starts_with(stored::DIRECTORY) => !key.starts_with(PACK_DIRECTORY),
@@ -85,6 +86,16 @@ impl Mirror {
         }
         copied.clear();
         self.update_as_leader(|it| it.stage = Stage::Following).await
+    }
+
+    /// By its last entry, unless that is in a pack.
+    async fn level_of_primary(&self) -> Result<Option<Level>> {
+        let listed = contents!(self.ask_primary(&Request::List(stored::DIRECTORY.into())).await?, Listing)?;
+        let Some(last) = listed.iter().filter_map(|it| sequence_of_entry(&it.0)).max() else {
+            return Ok(None);
+        };
+        let entries = contents!(self.ask_primary(&Request::Entries { first: last, last }).await?, Entries)?;
+        Ok(entries.into_iter().next().map(Entry::decode).transpose()?.map(|it| it.level))
     }
 
     /// Puts seals over the slots of the generations that the primary has yet to open, so that none can pass for one of its own.
