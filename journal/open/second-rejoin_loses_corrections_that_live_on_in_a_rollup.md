@@ -6,6 +6,6 @@ Found by an independent tester of the fixes.
 
 **Cause, as the tester read it.** `check` in src/standby/rest.rs subtracts one `count(*)` over all the expired buckets from another. An overwrite or a further field changes no count.
 
-**Attempts.** None yet.
+**Attempts.** None was built. It takes a comparison of each bucket's figures, or a record of which times the stranded writes have touched.
 
 **Test.** `tests/bugs/second/bug_rejoin_loses_corrections_that_live_on_in_a_rollup.py`.

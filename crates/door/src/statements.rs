@@ -1,13 +1,13 @@
 //! What one caller may change with SQL.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::timeout;
-use windlass_base::DatabaseId;
-use windlass_catalog::{Catalog, Change, Database};
+use windlass_catalog::{Catalog, Change, Database, Scope};
 use windlass_ingest::Target;
 use windlass_limits::{InDoubt, SeriesHash};
 use windlass_sql::{Permit, Request, Result, Source, View};
@@ -52,12 +52,10 @@ impl Host for Reading {
         }
     }
 
-    async fn note_copy(&self, sources: &[DatabaseId]) -> Result<()> {
+    async fn note_copy(&self, sources: &BTreeSet<Scope>) -> Result<()> {
         let commit = async {
             let log = &self.door.session().await.ok()?.log;
-            let notes = log
-                .current()
-                .notes_of_copy(&sources.iter().copied().map(windlass_catalog::Scope::Database).collect());
+            let notes = log.current().notes_of_copy(sources);
             (notes.is_empty() || log.commit(notes).await.is_ok()).then_some(())
         };
         let unnoted =

@@ -22,7 +22,7 @@ pub(crate) async fn write(
     let (database, policy) = databases.qualify(&into)?;
     let target = host.write_target(database, policy).await?;
     let measurement = if let Pattern::Name(name) = into.name { Some(name) } else { None };
-    let (spool, now, sources) = (job.spool(), job.now(), databases.opened.clone());
+    let (spool, now, sources) = (job.spool(), job.now(), databases.loaded.clone());
     let pieces = async move {
         let prepared = Prepared::new(Read::Select(select), databases, now).await?;
         when_safe(encode(prepared, move |it| Points::new(it, measurement.clone())), spool).await
@@ -58,7 +58,7 @@ pub(crate) async fn write(
         },
     })?;
     if written > 0 {
-        host.note_copy(&sources.lock().await).await?;
+        host.note_copy(&*sources.lock().await).await?;
     }
     Ok(written)
 }

@@ -32,7 +32,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 pub use request::Parameters;
 use windlass_base::DatabaseId;
-use windlass_catalog::{Catalog, Change, Refusal, SoughtRows, policy_database};
+use windlass_catalog::{Catalog, Change, Refusal, Scope, SoughtRows, policy_database};
 use windlass_sql::{Answer, Engine, Error, Job, Named, Params, Request, Result, Source};
 
 use crate::output::{Batches, Layout, Series, Sink, encode};
@@ -98,7 +98,7 @@ pub trait Host: Send + Sync {
     async fn note_sought(&self, rows: Vec<SoughtRows>) -> Outcome<()>;
 
     /// Commits [`Catalog::notes_of_copy`].
-    async fn note_copy(&self, sources: &[DatabaseId]) -> Outcome<()>;
+    async fn note_copy(&self, sources: &BTreeSet<Scope>) -> Outcome<()>;
 
     /// The present, in nanoseconds since 1970, whatever this node's own clock says.
     async fn present_time(&self) -> Outcome<i64>;

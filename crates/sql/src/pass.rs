@@ -1,12 +1,14 @@
 //! What a statement that changes something needs of the engine. The engine itself changes nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::{self, Statement};
+use parking_lot::Mutex;
 use windlass_assets::Shelf;
-use windlass_catalog::{Database, StoredView};
+use windlass_catalog::{Database, Scope, StoredView};
 use windlass_quota::Pool;
 
 use crate::answer::Batches;
@@ -23,7 +25,10 @@ const SETTLED_BYTES: usize = 64 << 20;
 ///
 /// Syntax trees can be deep, so they are made and dropped only within [`Job::run`].
 #[derive(Clone)]
-pub struct Pass(Arc<Session>);
+pub struct Pass(Arc<Session>, TablesRead);
+
+/// The tables with time that an attempt's queries have read, with their names.
+pub type TablesRead = Arc<Mutex<BTreeMap<Scope, Arc<str>>>>;
 
 /// Of the one row that answers such a statement, which says how many rows it affected.
 pub fn count_schema() -> SchemaRef {
@@ -39,7 +44,7 @@ impl Job {
 
     /// The sender need not have a grant to read the view's database, unless the statement does read it.
     pub fn pass(&self, view: Box<dyn View>) -> Pass {
-        Pass(Arc::new(Session::new(&self.engine, Route::Best, &self.admitted, view, true)))
+        Pass(Arc::new(Session::new(&self.engine, Route::Best, &self.admitted, view, true)), Arc::default())
     }
 
     /// With all that it has opened so far. The nodes' own token needs none.
@@ -56,6 +61,10 @@ impl Pass {
     /// Is set once a query of this attempt, or a view that it reads, asks for the present time.
     pub fn reads_clock(&self) -> Arc<AtomicBool> {
         self.0.reads_clock.clone()
+    }
+
+    pub fn tables_read(&self) -> TablesRead {
+        self.1.clone()
     }
 
     pub fn view(&self) -> &dyn View {
@@ -116,7 +125,12 @@ impl Pass {
 
     /// Runs a query that is made of parts of [`Self::statement`].
     pub async fn query(&self, query: Box<ast::Query>) -> Result<Answer> {
-        Ok(Box::pin(Query { parsed: self.parsed(query)?, session: self.0.clone() }.run()).await?.into_rows())
+        let answer =
+            Box::pin(Query { parsed: self.parsed(query)?, session: self.0.clone() }.run()).await?.into_rows();
+        self.1
+            .lock()
+            .extend(answer.tables.iter().map(|it| (Scope::Table(it.database, it.id), it.name.clone())));
+        Ok(answer)
     }
 
     /// For each column of `query`, the kind of the fields that it holds, if they are strings or unsigned.

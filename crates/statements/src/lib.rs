@@ -15,6 +15,7 @@ mod target;
 mod turns;
 mod values;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -25,12 +26,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 pub use cast::to_column;
 pub use datafusion::sql::sqlparser::ast::ObjectName;
-use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
+use datafusion::sql::sqlparser::ast::Statement;
 use futures::{FutureExt, StreamExt, stream};
 pub use spell::{create_table, create_view, quoted, type_name, type_named};
 use tokio::time::{Instant, timeout};
-use windlass_base::{DatabaseId, Env};
-use windlass_catalog::{Change, Database, Deed};
+use windlass_base::Env;
+use windlass_catalog::{Change, Database, Deed, Scope};
 use windlass_sql::{Answer, Engine, Error, Job, Pass, Permit, Request, Result, Source, View, count_schema};
 
 use crate::series::Points;
@@ -51,7 +52,7 @@ pub trait Host: Source {
     async fn commit(&self, changes: Vec<Change>, permit: Option<&Permit>) -> Result<bool>;
 
     /// Commits [`windlass_catalog::Catalog::notes_of_copy`].
-    async fn note_copy(&self, sources: &[DatabaseId]) -> Result<()>;
+    async fn note_copy(&self, sources: &BTreeSet<Scope>) -> Result<()>;
 
     /// The present, unless the clocks are in doubt.
     async fn present_time(&self) -> Result<i64>;
@@ -191,22 +192,21 @@ impl Statements {
         let contender = Arc::new(Contender::new(self.queues.clone()));
         loop {
             let (pass, began) = (job.pass(host.begin(&database).await?), Instant::now());
-            let reads_clock = pass.reads_clock();
+            let (reads_clock, read) = (pass.reads_clock(), pass.tables_read());
             let context =
                 Context { env: env.clone(), host: host.clone(), pass, contender: contender.clone() };
-            let (mut effect, has_query) =
-                match job.run(context.prepare(load.clone()).map(Stop::failure_first)).await? {
-                    Ok(prepared) => prepared,
-                    Err(Stop::Asks(turn)) => {
-                        // Whatever becomes of the turn, the statement has not taken effect.
-                        host.commit(vec![*turn], job.permit()).await.map_err(|error| match error {
-                            Error::Unknown(_) => Error::Unavailable("the catalog is not answering".into()),
-                            other => other,
-                        })?;
-                        continue;
-                    }
-                    Err(_) => continue,
-                };
+            let mut effect = match job.run(context.prepare(load.clone()).map(Stop::failure_first)).await? {
+                Ok(prepared) => prepared,
+                Err(Stop::Asks(turn)) => {
+                    // Whatever becomes of the turn, the statement has not taken effect.
+                    host.commit(vec![*turn], job.permit()).await.map_err(|error| match error {
+                        Error::Unknown(_) => Error::Unavailable("the catalog is not answering".into()),
+                        other => other,
+                    })?;
+                    continue;
+                }
+                Err(_) => continue,
+            };
             // What these replace is gone for good, so they do not go by clocks that are in doubt.
             if matches!(effect.command, "DELETE" | "UPDATE") && reads_clock.load(Relaxed) {
                 host.present_time().await?;
@@ -225,7 +225,6 @@ impl Statements {
                     continue;
                 }
             }
-            let is_copy = has_query && points.is_some();
             if let Some(points) = points
                 && let Err(error) = points.write(env, &*host, &target.database).await
             {
@@ -236,8 +235,13 @@ impl Statements {
                 _ = timeout(SEQUEL_PATIENCE, host.commit(vec![sequel], None)).await;
                 return Err(error);
             }
-            if is_copy {
-                host.note_copy(&[target.database.id]).await?;
+            let is_target = |scope: &Scope, name: &str| {
+                scope.database() == Some(target.database.id) && name == target.name
+            };
+            let sources =
+                BTreeSet::from_iter(read.lock().iter().filter(|it| !is_target(it.0, it.1)).map(|it| *it.0));
+            if matches!(command, "INSERT" | "UPDATE") && rows > 0 && !sources.is_empty() {
+                host.note_copy(&sources).await?;
             }
             return Ok(Done { command, rows, job });
         }
@@ -245,27 +249,20 @@ impl Statements {
 }
 
 impl Context {
-    /// Also says whether it is an `INSERT` of a query's rows.
-    async fn prepare(self, load: Option<(String, Bytes)>) -> Step<(Effect, bool)> {
-        let mut has_query = false;
-        let effect = match load {
+    async fn prepare(self, load: Option<(String, Bytes)>) -> Step {
+        match load {
             Some((table, rows)) => self.load(table, &rows).await,
             None => match self.pass.statement()? {
                 Statement::CreateView(view) => self.create_view(view).await,
                 Statement::CreateTable(table) => self.create_table(table).await,
                 drop @ Statement::Drop { .. } => self.drop(drop).await,
-                Statement::Insert(insert) => {
-                    has_query =
-                        insert.source.as_ref().is_some_and(|it| !matches!(*it.body, SetExpr::Values(_)));
-                    self.insert(insert).await
-                }
+                Statement::Insert(insert) => self.insert(insert).await,
                 Statement::Update(update) => self.update(update).await,
                 Statement::Delete(delete) => self.delete(delete).await,
                 Statement::Truncate(truncate) => self.truncate(truncate).await,
                 _ => invalid(define::ONLY_TABLES_AND_VIEWS),
             },
-        }?;
-        Ok((effect, has_query))
+        }
     }
 }
 

@@ -1,11 +1,10 @@
 //! Which databases and tables a statement's names mean.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio::sync::Mutex;
-use windlass_base::DatabaseId;
-use windlass_catalog::{AUTOGEN, Catalog, Rollup, family_of, policy_database};
+use windlass_catalog::{AUTOGEN, Catalog, Rollup, Scope, family_of, policy_database};
 use windlass_quota::outside;
 use windlass_sql::{Error, Job, Result, Source, View};
 
@@ -33,8 +32,8 @@ pub(crate) struct Databases {
     database: String,
     policy: Option<String>,
     views: Mutex<BTreeMap<String, Arc<dyn View>>>,
-    /// Those of `views`, for whoever outlasts the reading.
-    pub opened: Arc<Mutex<Vec<DatabaseId>>>,
+    /// The tables that have been loaded, for whoever outlasts the reading.
+    pub loaded: Arc<Mutex<BTreeSet<Scope>>>,
     pub replans: Replans,
 }
 
@@ -44,6 +43,7 @@ pub(crate) struct Found {
     view: Arc<dyn View>,
     pub name: Text,
     rollup: Option<Arc<Rollup>>,
+    loaded: Arc<Mutex<BTreeSet<Scope>>>,
     replans: Replans,
 }
 
@@ -53,9 +53,10 @@ impl Found {
     }
 
     pub async fn load(self) -> Result<Option<Table>> {
-        let Self { view, name, rollup, replans } = self;
+        let Self { view, name, rollup, loaded, replans } = self;
         let schema =
             view.table(&name).await?.filter(|table| rollup.as_ref().is_none_or(|it| it.covers(table.id)));
+        loaded.lock().await.extend(schema.as_ref().map(|it| Scope::Table(it.database, it.id)));
         Ok(schema.map(|schema| Table {
             view,
             schema,
@@ -77,7 +78,7 @@ impl Databases {
             database: database.into(),
             policy,
             views: Mutex::default(),
-            opened: Arc::default(),
+            loaded: Arc::default(),
             replans: Replans::default(),
         }
     }
@@ -147,6 +148,7 @@ impl Databases {
                 view: view.clone(),
                 name,
                 rollup: rollup.clone(),
+                loaded: self.loaded.clone(),
                 replans: self.replans.clone(),
             }));
         }
@@ -200,7 +202,6 @@ impl Databases {
                 }
                 None => allowed,
             };
-            self.opened.lock().await.extend(id_in(&*view));
             views.insert(database.into(), view.into());
         }
         Ok(views[database].clone())

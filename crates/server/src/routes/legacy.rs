@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use windlass_base::DatabaseId;
 use windlass_catalog::records::CUTS;
-use windlass_catalog::{Catalog, Change, Sought, SoughtRows};
+use windlass_catalog::{Catalog, Change, Scope, Sought, SoughtRows};
 use windlass_door::{
     Activity, CATALOG_PATIENCE, Caller, Entry, Kind, Policy, Reading, note, on_behalf_of, write_target,
 };
@@ -168,7 +168,7 @@ impl Host for Managing {
         self.note(rows.into_iter().map(|rows| Sought::Rows(SoughtRows { nonce, ..rows })).collect()).await
     }
 
-    async fn note_copy(&self, sources: &[DatabaseId]) -> Outcome<()> {
+    async fn note_copy(&self, sources: &BTreeSet<Scope>) -> Outcome<()> {
         Ok(windlass_statements::Host::note_copy(&self.reading, sources).await?)
     }
 

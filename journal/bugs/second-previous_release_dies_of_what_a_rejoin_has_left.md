@@ -6,6 +6,8 @@ Found by an independent tester of the fixes.
 
 **Cause, as the tester read it.** `clear` in crates/standby/src/mirror/clear.rs and the sweep now keep the manifests of the history that the site has left, and rely on `take_over` to pass over their IDs. They do so at any level, and the older releases take over without that.
 
-**Attempts.** None yet.
+**Fix.** Below the level of 0.9.1, a rejoin deletes the old history's manifests as 0.9.0 did. After a lowering, the next sweep does.
+
+**Cost.** At such a level, one of those deletes can land late, as under 0.9.0.
 
 **Test.** `tests/bugs/second/bug_previous_release_dies_of_what_a_rejoin_has_left.py`.

@@ -6,6 +6,8 @@ Found by an independent tester of the fixes.
 
 **Cause, as the tester read it.** `Course::note_return` in crates/standby/src/stranded/course.rs knows only undrops and undeletes.
 
-**Attempts.** None yet.
+**Fix.** A table that shows older rows at the old site than it did under a pending period at the fork is exported whole.
+
+**Cost.** The catalog at the fork is replayed if the old site has touched a pending period.
 
 **Test.** `tests/bugs/second/bug_rejoin_wipes_rows_that_a_longer_period_brought_back.py`.

@@ -6,6 +6,8 @@ Found by an independent tester of the fixes.
 
 **Cause, as the tester read it.** `export` in src/standby/rest.rs takes the refusal of a query without fields for a failure, and returns at the first failure of any kind.
 
-**Attempts.** None yet.
+**Fix.** A table without a field is passed over. After any other failure the export goes on, and names each table that it lacks.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/second/bug_table_without_fields_ends_the_export_of_a_rejoin.py`.

@@ -6,6 +6,8 @@ Found by an independent tester of the operator's tools.
 
 **Cause, as the tester read it.** `Remains::delete` in crates/repair/src/lost_end/reshaped.rs deletes shard/DATABASE/SHARD/manifest, and the IDs of that database and shard are then given out again. A delete has no condition, and `Bucket::retry` sends it again while the first is in doubt.
 
-**Attempts.** None yet.
+**Fix.** The entries that fill the log pass over the IDs of the databases, shards and streams that the repair has deleted objects of.
+
+**Cost.** None. A stream's generations are still given out again, and so are all IDs below the level of `SKIP_IDS`.
 
 **Test.** `tests/bugs/backup/bug_late_delete_of_repair_takes_new_rows.py`.
