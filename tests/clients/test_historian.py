@@ -105,6 +105,7 @@ class Farm:
                 ("slow", 9000, LENGTH),
                 ("gone", 300, LENGTH // 5),
                 (None, 1500, LENGTH),
+                ("switched", 200, LENGTH),
             ]
             for row in self.history(device, step, length)
         ]
@@ -141,8 +142,9 @@ class Farm:
         count, lines = round(len(self.waiting) * share), []
         for device, at, fields in self.waiting[:count]:
             self.rows.setdefault(device, {})[at] = fields
-            # One device goes back and forth between two series.
+            # One device goes back and forth between two series, and one changes once, within a bucket.
             port = at // 1000 % 2 if device == "moved" else 0
+            port += device == "switched" and at > self.begin + LENGTH // 2 + 300
             tags = (f",id={device}" if device else "") + f",port={port}"
             values = ",".join(f"{k}={spell(v)}" for k, v in fields.items())
             lines.append(f"t{tags} {values} {at * 10**9}")
@@ -196,6 +198,7 @@ class Farm:
                 others = {name: own for name, own in rows.items() if name != "moved"}
                 readings = [(source, [*terms, "id IS DISTINCT FROM 'moved'"], others)]
                 readings += [(AS_ONE_SERIES, terms, rows)] if is_raw else []
+                readings += [(source, terms, rows)]
             for source, terms, rows in readings:
                 sql = (
                     f"SELECT {', '.join(columns)} FROM {source} WHERE {' AND '.join(terms)} "
@@ -205,6 +208,10 @@ class Farm:
                 if has_expired and b"which have expired" in reply.body:
                     assert reply.status == 400
                     break
+                overlaps = "moved" in rows and source != AS_ONE_SERIES
+                if overlaps and b"overlap in time" in reply.body:
+                    assert reply.status == 400
+                    continue
                 assert reply.status == 200, f"{sql}: {reply.body!r}"
                 got = {(row.get("id"), row.get("bucket")): row for row in reply.json()}
                 wanted = answer(rows, calls, bucket, start, stop)
@@ -275,7 +282,7 @@ def test_latest_values_tolerances_and_filled_gaps(
     farm.write(0.7)
     cluster.on_every_node("/api/node/flush")
     farm.write(1)
-    del farm.rows["moved"], farm.rows[None]
+    del farm.rows["moved"], farm.rows["switched"], farm.rows[None]
     steady = "id IN ('fast', 'slow', 'gone')"
 
     newest = {

@@ -556,14 +556,32 @@ def test_integers_are_not_saved_as_the_bits_of_floats(
         {"time": [1_740_787_200_000 + 1000 * it for it in range(4)]},
     ]
     for columns in unfit:
-        with pytest.raises(
-            adbc_driver_postgresql.dbapi.Error,
-            match="another type|NaN|zero byte|COPY Writer from Arrow type",
-        ):
+        # The driver is told that `n` takes only whole numbers, and refuses others itself.
+        why = (
+            "COPY Writer from Arrow type"
+            if "n" in columns
+            else "another type|NaN|zero byte"
+        )
+        with pytest.raises(adbc_driver_postgresql.dbapi.Error, match=why):
             ingest(
                 adbc_driver_postgresql.dbapi.connect(uri(cluster, db)),
                 readings(**columns),
             )
+    for kind, values in [
+        ("float8", [1.0, 2.0, 3.5, -4.0]),
+        ("float4", [1500.0, 3.0, 0.0, -4.0]),
+        ("text", ["tripping"] * 4),
+    ]:
+        with (
+            psycopg.connect(uri(cluster, db), autocommit=True) as link,
+            pytest.raises(psycopg.Error, match="another type"),
+            link.cursor().copy(
+                "COPY t (time, id, n) FROM STDIN (FORMAT binary)"
+            ) as copy,
+        ):
+            copy.set_types(["timestamp", "text", kind])
+            for second, value in enumerate(values):
+                copy.write_row((datetime(2025, 3, 1, 0, 0, second), "a", value))
     assert count(cluster, db) == 1
 
 
