@@ -1,11 +1,12 @@
 //! Keeping [spares of the newest slots](windlass_stream::spare) in the node's folder.
 //!
 //! Nothing is synced: the kernel's cache outlasts the process. Each generation has a few files that it overwrites in turn,
-//! so most spares never reach the disk.
+//! so most spares never reach the disk. One more has a number for each of those: that of the slot after its last that has won.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -27,12 +28,14 @@ type Generation = (StreamId, u64);
 pub struct SpareFiles {
     /// What an earlier process left lies in the same folder, under the numbers of generations that this one never writes.
     left: std::sync::Mutex<Vec<PathBuf>>,
+    folder: PathBuf,
     jobs: Sender<Job>,
     room: Arc<Semaphore>,
 }
 
 enum Job {
     Keep { id: SlotId, object: Bytes, _done: oneshot::Sender<()>, _room: OwnedSemaphorePermit },
+    Won { id: SlotId, _done: oneshot::Sender<()> },
     Release(Generation, u64),
 }
 
@@ -41,8 +44,14 @@ impl SpareFiles {
         // 0.8.1 knows no spares, but empties `spill` when it starts. So none outlasts a roll back, and with that an erasure.
         let (folder, (jobs, queue)) = (dir.join("spill/spares"), channel());
         let left = fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.path()).collect();
-        std::thread::spawn(move || work(&folder, queue));
-        Self { left: std::sync::Mutex::new(left), jobs, room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)) }
+        let own = folder.clone();
+        std::thread::spawn(move || work(&own, queue));
+        Self {
+            left: std::sync::Mutex::new(left),
+            folder,
+            jobs,
+            room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)),
+        }
     }
 }
 
@@ -53,6 +62,17 @@ impl Spares for SpareFiles {
             let _ = self.jobs.send(Job::Keep { id, object, _done, _room });
         }
         done.map(drop).boxed()
+    }
+
+    fn note_won(&self, id: SlotId) -> BoxFuture<'static, ()> {
+        let (_done, done) = oneshot::channel();
+        let _ = self.jobs.send(Job::Won { id, _done });
+        done.map(drop).boxed()
+    }
+
+    fn had_won(&self, id: SlotId) -> bool {
+        let (mut noted, file) = ([0; 8], File::open(file_of_wins(&self.folder, (id.stream, id.generation))));
+        file.and_then(|it| it.read_exact_at(&mut noted, place_of_win(id))).is_ok() && noted == win(id)
     }
 
     fn release(&self, generation: Generation, end: u64) {
@@ -72,6 +92,19 @@ fn file(folder: &Path, (stream, generation): Generation, slot: u64) -> PathBuf {
     folder.join(format!("s{stream}-{generation}-{}", slot % SPARE_SLOTS))
 }
 
+fn file_of_wins(folder: &Path, (stream, generation): Generation) -> PathBuf {
+    folder.join(format!("s{stream}-{generation}-won"))
+}
+
+fn place_of_win(id: SlotId) -> u64 {
+    id.slot % SPARE_SLOTS * 8
+}
+
+/// Never zero, as a part of the file is that has not been written.
+fn win(id: SlotId) -> [u8; 8] {
+    id.slot.wrapping_add(1).to_le_bytes()
+}
+
 fn work(folder: &Path, queue: Receiver<Job>) {
     let (mut newest, mut has_failed) = (HashMap::<Generation, u64>::new(), false);
     for job in queue {
@@ -87,11 +120,18 @@ fn work(folder: &Path, queue: Receiver<Job>) {
                     tracing::warn!(%error, dir = %folder.display(), "cannot keep a spare of a slot");
                 }
             }
+            // Without the note, the spare only cannot prove a loss.
+            Job::Won { id, .. } if newest.contains_key(&(id.stream, id.generation)) => {
+                let path = file_of_wins(folder, (id.stream, id.generation));
+                let file = File::options().write(true).create(true).truncate(false).open(path);
+                _ = file.and_then(|it| it.write_all_at(&win(*id), place_of_win(*id)));
+            }
             Job::Release(generation, end) if newest.get(generation).is_some_and(|slot| slot < end) => {
                 newest.remove(generation);
                 (0..SPARE_SLOTS).for_each(|slot| _ = fs::remove_file(file(folder, *generation, slot)));
+                _ = fs::remove_file(file_of_wins(folder, *generation));
             }
-            Job::Release(..) => {}
+            Job::Won { .. } | Job::Release(..) => {}
         }
     }
 }
@@ -127,8 +167,10 @@ mod tests {
         for slot in 1..30 {
             spares.release((stream, 2), slot - 1);
             keep(spare(2, slot)).await;
+            spares.note_won(spare(2, slot - 1).0).await;
         }
         let next = SpareFiles::open(dir.path());
+        assert_eq!([19, 20, 28, 29].map(|slot| next.had_won(spare(2, slot).0)), [false, true, true, false]);
         let mut left = next.left();
         left.sort_by_key(|(id, _)| id.slot);
         assert_eq!(left, Vec::from_iter((30 - SPARE_SLOTS..30).map(|slot| spare(2, slot))));

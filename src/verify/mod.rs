@@ -69,6 +69,7 @@ pub async fn verify(Args { backup, common }: Args) -> Result<()> {
         refuse_standby(&bucket).await?;
         pairing::attach(&bucket).await?;
         let mut report = audit::verify(&env, &bucket, depth(common.quick)).await?;
+        report.findings.extend(look(&env, &bucket, None).find_sealed_over().await?);
         if !common.quick {
             report.findings.extend(look(&env, &bucket, None).check_past(|_, _, _| {}).await?);
         }

@@ -54,6 +54,12 @@ impl<'a> Copies<'a> {
         }
     }
 
+    /// For a bucket that has nothing but these slots.
+    pub fn of_slots_alone(backup: &'a Bucket, slots: Vec<SlotId>) -> Self {
+        let replays = Replays::of_slots_alone(slots);
+        Self { backup, kinship: Kinship::Continues, newest: None, catalog: None.into(), replays }
+    }
+
     /// The backup's own catalog, unless that is damaged.
     pub async fn catalog(&self, env: &Env) -> Result<Option<&Catalog>, Error> {
         let read = async || match Census::take(env, self.backup).await {

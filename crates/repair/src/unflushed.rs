@@ -27,6 +27,7 @@ use super::give_up::engine;
 use super::slots::known_end;
 
 const NO_CATALOG: &str = "the backup's catalog is damaged, so the rows of its streams are left out";
+const ALONE: &str = "its copy is its writer's spare, which does not tell what the segments had before it";
 
 /// What has been read of a backup's unflushed rows. Each piece is read when it is first needed.
 #[derive(Default)]
@@ -34,6 +35,14 @@ pub(super) struct Replays {
     /// The slots that a restore of the backup would replay, in write order. `None` if its catalog cannot tell.
     settled: OnceCell<Option<Vec<SlotId>>>,
     by_shard: Mutex<BTreeMap<ShardId, Arc<Replayed>>>,
+    /// Whether there is no backup, but only those slots.
+    pub are_alone: bool,
+}
+
+impl Replays {
+    pub fn of_slots_alone(slots: Vec<SlotId>) -> Self {
+        Self { settled: Some(slots).into(), are_alone: true, ..Self::default() }
+    }
 }
 
 /// The rows of one shard that the backup's manifest lacks.
@@ -58,9 +67,9 @@ impl Replayed {
 }
 
 pub(super) async fn of(census: &Census, copies: &Copies<'_>, shard: &Shard) -> Result<Arc<Replayed>, Error> {
-    let Replays { settled: slots, by_shard } = &copies.replays;
+    let Replays { settled: slots, by_shard, are_alone } = &copies.replays;
     let known = by_shard.lock().get(&shard.id).cloned();
-    if known.is_some() || !copies.is_continued() {
+    if known.is_some() || !copies.is_continued() && !are_alone {
         return Ok(known.unwrap_or_default());
     }
     let manifest = copies.contents_of(census, shard).await?.unwrap_or(Manifest::empty(shard.id));
@@ -69,7 +78,7 @@ pub(super) async fn of(census: &Census, copies: &Copies<'_>, shard: &Shard) -> R
     for log in &manifest.logs {
         replay.wal(log).await?;
     }
-    let mut gaps = Vec::new();
+    let mut gaps = Vec::from_iter(are_alone.then(|| ALONE.into()));
     match slots.get_or_try_init(|| settled(census, copies.bucket())).await? {
         Some(slots) => replay.slots(slots, &Places::from_manifest(shard.range, &manifest)).await?,
         None => gaps.push(NO_CATALOG.into()),

@@ -5,19 +5,25 @@
 //! again at its next start.
 //!
 //! That is safe whether or not the slot had settled: it is the writer's own create-only put, arriving late.
+//!
+//! If a peer has sealed the stream there meanwhile, it cannot go back. A seal wins only an empty key, so a spare whose own put
+//! [had won](Spares::note_won) then proves the loss, and is kept under [`SEALED_OVER`] for a repair.
 
 use std::fmt::Debug;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::BoxFuture;
 use tokio::time::timeout;
-use windlass_base::StreamId;
+use windlass_base::{Sequence, StreamId};
 use windlass_blob::{Bucket, Created, LANDMARKS, StoreError};
 use windlass_catalog::Catalog;
+use windlass_log::LogError;
 use windlass_log::landmark::Landmarks;
+use windlass_log::stored::read_entries;
 
-use crate::slot::{Head, SlotId};
+use crate::slot::{self, Head, SEAL_BYTES, SlotId};
 use crate::succession::is_open;
 use crate::writer::MAX_IN_FLIGHT;
 
@@ -26,10 +32,23 @@ pub const SPARE_SLOTS: u64 = MAX_IN_FLIGHT as u64 + 1;
 /// The longest that a slot waits for its spare, from the start of its put. A failing disk stops no write.
 const SPARE_PATIENCE: Duration = Duration::from_millis(20);
 
+/// A writer that was paused for longer may have won the key of a seal that had been trimmed.
+const LONGEST_TELLING_PUT: Duration = Duration::from_secs(2);
+const READS_AT_ONCE: usize = 32;
+
+/// Before the key of a slot that was lost and then sealed over, that of its last copy.
+pub const SEALED_OVER: &str = "cluster/sealed-over/";
+
 /// Where a node keeps spares. They need only outlast its process, and may come back damaged. Calls take effect in order.
 pub trait Spares: Debug + Send + Sync {
     /// Resolves once the spare would outlast a crash, or has been given up.
     fn keep(&self, id: SlotId, object: Bytes) -> BoxFuture<'static, ()>;
+
+    /// Resolves in the same way, once it is noted that the store has taken the slot.
+    fn note_won(&self, id: SlotId) -> BoxFuture<'static, ()>;
+
+    /// Whether the last process has noted that.
+    fn had_won(&self, id: SlotId) -> bool;
 
     /// Says that no slot before `end` needs its spare any longer.
     fn release(&self, generation: (StreamId, u64), end: u64);
@@ -44,6 +63,13 @@ pub trait Spares: Debug + Send + Sync {
 pub(crate) async fn keep(spares: Option<&dyn Spares>, id: SlotId, object: &Bytes) {
     if let Some(spares) = spares {
         let _ = timeout(SPARE_PATIENCE, spares.keep(id, object.clone())).await;
+    }
+}
+
+/// Runs between the put of a slot, which `took` so long, and its acknowledgements.
+pub(crate) async fn note_won(spares: Option<&dyn Spares>, id: SlotId, took: Duration) {
+    if let Some(spares) = spares.filter(|_| took < LONGEST_TELLING_PUT) {
+        let _ = timeout(SPARE_PATIENCE, spares.note_won(id)).await;
     }
 }
 
@@ -77,11 +103,7 @@ pub async fn put_back(
                 id.slot >= it.trimmed_to()
                     && !it.freed.iter().any(|&(from, end)| (from..end).contains(&id.slot))
             });
-        let is_whole = || {
-            Head::decode(catalog.cluster(), id, &object)
-                .is_ok_and(|head| head.own.places().all(|(part, place)| part.rows_in(&object, place).is_ok()))
-        };
-        if is_needed && is_whole() && id.is_denied(bucket).await? {
+        if is_needed && stamp_if_whole(catalog, id, &object).is_some() && id.is_denied(bucket).await? {
             let put = async {
                 // First, since any node may date the slot as soon as it is there.
                 let is_marked = |(generation, _): (u64, u64)| generation == id.generation;
@@ -100,6 +122,77 @@ pub async fn put_back(
         }
     }
     Ok(())
+}
+
+/// Keeps those of the `won` spares that a seal has cut off. Call this after [`put_back`].
+pub async fn keep_sealed_over(
+    bucket: &Bucket,
+    catalog: &Catalog,
+    mut won: Vec<(SlotId, Bytes)>,
+) -> Result<(), StoreError> {
+    won.sort_by_key(|(id, _)| (id.stream, id.generation, id.slot));
+    for own in won.chunk_by(|a, b| (a.0.stream, a.0.generation) == (b.0.stream, b.0.generation)) {
+        let Some(stamp) = own.iter().find_map(|(id, object)| stamp_if_whole(catalog, *id, object)) else {
+            continue;
+        };
+        let Some(seal) = seal_among(bucket, catalog, own, stamp).await? else { continue };
+        // A later slot may have won without having settled.
+        let cut_off = own
+            .iter()
+            .skip_while(|it| it.0.slot < seal)
+            .zip(seal..)
+            .take_while(|(it, slot)| it.0.slot == *slot);
+        for (id, object) in Vec::from_iter(cut_off.map(|it| it.0.clone())) {
+            let key = id.key();
+            tracing::error!(
+                key,
+                "the store lost this slot, and it was sealed over; queries lack its rows until `windlass repair` has run"
+            );
+            match bucket.put(&format!("{SEALED_OVER}{key}"), object).await {
+                Err(error) if error.is_full() => tracing::error!(key, %error, "its spare is lost too"),
+                put => put?,
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Where the generation of some spares has been sealed, if that was after the entry `stamp`.
+async fn seal_among(
+    bucket: &Bucket,
+    catalog: &Catalog,
+    spares: &[(SlotId, Bytes)],
+    stamp: Sequence,
+) -> Result<Option<u64>, StoreError> {
+    let SlotId { stream, generation, .. } = spares[0].0;
+    if is_open(catalog, (stream, generation)) {
+        for id in Vec::from_iter(
+            spares.iter().map(|it| it.0).filter(|it| !catalog.has_left_behind(stream, generation, it.slot)),
+        ) {
+            if bucket.get_range(&id.key(), 0..SEAL_BYTES).await? == Some(slot::seal(catalog.cluster())) {
+                return Ok(Some(id.slot));
+            }
+        }
+        return Ok(None);
+    }
+    // The catalog forgets a generation once it is trimmed. One whose writer has crashed ends soon after its last slot.
+    let mut entries = read_entries(bucket, stamp.next(), READS_AT_ONCE).boxed();
+    while let Some(entry) = entries.next().await {
+        let entry = match entry {
+            Err(LogError::Unavailable(why)) => return Err(StoreError::Unavailable(why)),
+            Err(_) => break,
+            Ok(entry) => entry,
+        };
+        if let Some(next) = entry.generations_of(stream).find(|it| it.number > generation) {
+            return Ok(next.follows_seal.then_some(next.first_slot));
+        }
+    }
+    Ok(None)
+}
+
+fn stamp_if_whole(catalog: &Catalog, id: SlotId, object: &Bytes) -> Option<Sequence> {
+    let head = Head::decode(catalog.cluster(), id, object).ok()?;
+    head.own.places().all(|(part, place)| part.rows_in(object, place).is_ok()).then_some(head.own.stamp)
 }
 
 /// Whether the slot may be a spare that was put back, so that the store's date of it is not when it was written.

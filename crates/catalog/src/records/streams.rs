@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use windlass_base::{ColumnId, DatabaseId, DecodeError, Incarnation, Sequence, ShardId, StreamId, TableId};
 
-use super::{Effect, Event, ensure};
+use super::{Effect, Event, OPEN_GENERATION, ensure};
 use crate::state::NO_SHARD;
 use crate::stream::{Routes, Streams};
 use crate::wire::{Reader, Wire};
 use crate::{
-    Catalog, Destination, Generation, Handoff, Position, Route, Scope, Stream, wire_enum, wire_struct,
+    Catalog, Destination, Entry, Generation, Handoff, Position, Records, Route, Scope, Stream, wire_enum,
+    wire_struct,
 };
 
 const NO_STREAM: DecodeError = DecodeError("a record names a stream that does not exist");
@@ -45,6 +46,15 @@ pub(crate) struct OpenGeneration {
 }
 
 wire_struct!(OpenGeneration { stream, generation });
+
+impl Entry {
+    /// The generations of a stream that it begins.
+    pub fn generations_of(&self, stream: StreamId) -> impl Iterator<Item = Generation> {
+        let records = Records::new(&self.records).flatten().filter(|it| it.id == OPEN_GENERATION);
+        let opened = records.filter_map(|it| OpenGeneration::decode(it.body).ok());
+        opened.filter(move |it| it.stream == stream).map(|it| it.generation)
+    }
+}
 
 impl Event for OpenGeneration {
     fn apply(self, _: Scope, catalog: &mut Catalog) -> Effect {

@@ -378,7 +378,11 @@ impl Writer {
                 sealed = self.seal_if_full_and_closed(&key, &slot.object) => sealed,
             }
         };
+        let began = Instant::now();
         let (created, ()) = futures::join!(created, spare::keep(spares, id, &slot.object));
+        if matches!(created, Created::Won(_)) {
+            spare::note_won(spares, id, began.elapsed()).await;
+        }
         let won = matches!(created, Created::Won(_)) || !obeys("A seal stops the writer");
         (slot, won)
     }
