@@ -19,12 +19,16 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 /// How long no node at all may answer.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(120);
 
+const GIVES_UP: &str = "This gives up all the undo history if another window of it might not fit in the store or in --undo-space. \
+                        For 0.8.1 it also gives up what precedes a `delete --has-tag`, or the end of an interval that `retain --now` has divided.";
+
 /// Returns once the release `to` can join.
 pub(super) async fn run(client: Client, to: &str) -> Result<ClusterView> {
     // A node of the previous release would take the order.
     if let Some(level) = to.parse().ok().or_else(|| windlass_roll::level_of(to)) {
         Membership::check_way_back(to, Level(level)).map_err(|why| anyhow!(why))?;
     }
+    println!("{GIVES_UP}");
     let view = order(&client, "lower", &[("to", to)]).await?;
     let Some(level) = view.upgrade.lowering.as_ref().map(|it| it.to_level) else { return Ok(view) };
     println!(

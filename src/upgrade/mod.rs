@@ -151,7 +151,11 @@ fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
         writeln!(text, "Level {} unlocks: {unlocks}", upgrade.newest_level)?;
         writeln!(text, "Rollback: possible, to any release that supports level {committed}")?;
     } else if committed > OLDEST_RELEASE.1.0 {
-        writeln!(text, "Rollback: to release {}, after `windlass upgrade lower`", OLDEST_RELEASE.0)?;
+        writeln!(
+            text,
+            "Rollback: to release {} or a later one, after `windlass upgrade lower`",
+            OLDEST_RELEASE.0
+        )?;
     } else {
         writeln!(text, "Rollback: not possible to a release below level {committed}")?;
     }

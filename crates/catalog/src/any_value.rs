@@ -3,12 +3,11 @@
 //! Release 0.8.1 takes one for a deletion of nothing. So the level must not fall while one is in force, nor while the past
 //! has a state in which one was. A *mark* stands for those until then.
 
-use std::collections::BTreeSet;
-
+use bytes::Bytes;
 use windlass_base::{DatabaseId, Sequence};
 
 use crate::past::setting;
-use crate::records::{ANY_VALUE, DELETE_ROWS, DeleteRows, GRAFT};
+use crate::records::{ANY_VALUE, DELETE_ROWS, DeleteRows, ERASURE, GRAFT};
 use crate::wire::Wire;
 use crate::{Catalog, Change, Database, Entry, RawRecord, Record, Records, RowDelete, Scope};
 
@@ -42,18 +41,41 @@ impl AnyValueMark {
         Change::Attach(setting(GRAFT, Scope::Database(database), &FENCE.encode(), None))
     }
 
-    /// Brings the databases that have had such a deletion since their last fence past the next entry.
-    pub fn follow_fences(entry: &Entry, unfenced: &mut BTreeSet<DatabaseId>) {
-        for record in Records::new(&entry.records).flatten() {
-            let Some(database) = record.scope.database() else { continue };
-            if record.id == DELETE_ROWS
-                && DeleteRows::decode(record.body).is_ok_and(|it| it.rows.takes_any_value())
-            {
-                unfenced.insert(database);
-            } else if is_fence(&record) {
-                unfenced.remove(&database);
-            }
-        }
+    /// Keeps the repair of 0.8.1 from any rows of a backup that later deletions may cover, since it would bring back those of
+    /// such a one. It is a [restated erasure](Change::note_erasure) that cannot be decoded, which no node reads.
+    pub fn bar(database: DatabaseId) -> Change {
+        let (scope, key) = (Scope::Database(database), Bytes::new());
+        Change::Attach(Record {
+            id: ERASURE,
+            skip_safe: true,
+            tombstone: true,
+            scope,
+            key,
+            body: Bytes::new(),
+        })
+    }
+
+    pub fn is_barred_in(entry: &Entry) -> bool {
+        Records::new(&entry.records).flatten().any(|it| is_bar(&it))
+    }
+
+    /// The databases that get a fence in an entry.
+    pub fn fenced_in(entry: &Entry) -> impl Iterator<Item = DatabaseId> {
+        Records::new(&entry.records).flatten().filter(is_fence).filter_map(|it| it.scope.database())
+    }
+
+    /// Those in which it makes such a deletion. The ones that a copy is born with do not count.
+    pub fn ordered_in(entry: &Entry) -> impl Iterator<Item = DatabaseId> {
+        let is_such = |it: &RawRecord<'_>| {
+            it.id == DELETE_ROWS && DeleteRows::decode(it.body).is_ok_and(|it| it.rows.takes_any_value())
+        };
+        Records::new(&entry.records).flatten().filter(is_such).filter_map(|it| it.scope.database())
+    }
+
+    /// Whether it says of a mark that none is in force any more.
+    pub fn is_retired_in(entry: &Entry) -> bool {
+        let mut marks = Records::new(&entry.records).flatten().filter(|it| it.id == ANY_VALUE);
+        marks.any(|it| matches!(Wire::decode(it.body), Ok(Some(Sequence(_)))))
     }
 }
 
@@ -86,6 +108,10 @@ impl Database {
         let finals = self.finals().map(|it| it.delete).chain(self.echoes().map(|it| it.delete));
         finals.filter(takes_any_value).map(|it| it.sequence).max()
     }
+}
+
+pub(crate) fn is_bar(record: &RawRecord<'_>) -> bool {
+    record.id == ERASURE && record.key.is_empty()
 }
 
 pub(crate) fn is_fence(record: &RawRecord<'_>) -> bool {

@@ -134,7 +134,7 @@ impl Database {
     }
 
     /// The tables with a row deletion in force from entry `through` or earlier.
-    pub(crate) fn tables_deleted_from(&self, through: Sequence) -> impl Iterator<Item = TableId> {
+    pub fn tables_deleted_from(&self, through: Sequence) -> impl Iterator<Item = TableId> {
         let has_one =
             move |rules: &TableRules| rules.deletes.first().is_some_and(|it| it.sequence <= through);
         self.tables_with_rules().filter(move |(_, rules)| has_one(rules)).map(|(table, _)| table)

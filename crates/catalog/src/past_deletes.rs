@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use windlass_base::{DatabaseId, DecodeError, Sequence, TableId};
 
+use crate::any_value::is_bar;
 use crate::records::{
     DELETE_ROWS, DeleteRows, ERASURE, GRAFT, RETIRE_DELETES, RetireDeletes, SET_RULES, SetRules,
     UNDOABLE_DELETE,
@@ -39,7 +40,9 @@ impl PastDeletes {
             } else if let Some(database) = record.scope.database().filter(|_| record.id == RETIRE_DELETES) {
                 let through = self.retired_through.entry(database).or_default();
                 *through = RetireDeletes::decode(record.body)?.through.max(*through);
-            } else if let Some(database) = record.scope.database().filter(|_| record.id == ERASURE) {
+            } else if let Some(database) =
+                record.scope.database().filter(|_| record.id == ERASURE && !is_bar(record))
+            {
                 self.restated.entry(database).or_default().push(Wire::decode(record.key)?);
             } else if let Some((database, table)) = record.scope.table().filter(|_| record.id == SET_RULES)
                 && let SetRules::Table(rules) = SetRules::decode(record.body)?

@@ -83,7 +83,7 @@ async fn take_part(session: &Session) {
 
 async fn finish(Session { log, shards, .. }: &Session, to: Level, since: Sequence) -> Result<(), String> {
     let past = Past { bucket: log.bucket(), cluster: log.current().cluster() };
-    shards.past().fence_cursors().await.map_err(|it| it.to_string())?;
+    shards.past().fence_off_old_deletes().await.map_err(|it| it.to_string())?;
     past.delete_anchors_above(to).await.map_err(|it| it.to_string())?;
     log.commit(DescentStep::Finish { since }).await.map(drop).map_err(|it| it.to_string())
 }

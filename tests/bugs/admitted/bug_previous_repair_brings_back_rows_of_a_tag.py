@@ -6,13 +6,14 @@ Takes: a way back, one lost object, and a backup from before the upgrade
 Shows: always
 Trigger: Some rows have the tag `msg`. They are backed up, and deleted at the higher level. The store loses the segment of the others, and the previous
     release repairs that with `--accept-loss`. In the control this release does.
+Expected: The 50 others, and only those. The previous release may refuse, if this release's repair then brings them back.
 Cause: Release 0.8.1 reads retired deletes from the log, and takes "any value" for a value that no tag has.
 """
 
 from cluster import previous, previous_version, product, up
 from finding import CONTROL, conclude
 from network import save
-from rig import SECOND, START, await_retirement, count, flush, folder, let_the_wal_go, listed, main_bucket, must, need, start_on_empty_folders, stop, until
+from rig import SECOND, START, await_retirement, command, count, flush, folder, let_the_wal_go, listed, main_bucket, must, need, start_on_empty_folders, stop, until
 
 OLD, NEW = previous(), product()
 with folder() as place, up("--nodes", "1", "--store-nodes", "1", "--", "--grace=0s", "--flush-interval=2s", "--undo-window=0s", binary=OLD) as cluster:
@@ -33,7 +34,11 @@ with folder() as place, up("--nodes", "1", "--store-nodes", "1", "--", "--grace=
     stop(cluster)
     bucket.delete(*lost)
     cluster.binary = NEW if CONTROL else OLD
-    must(cluster, "repair", "--backup", place, "--accept-loss")
+    if command(cluster, "repair", "--backup", place, "--accept-loss").returncode:
+        need(not CONTROL, "this release's repair")
+        cluster.binary = NEW
+        must(cluster, "repair", "--backup", place, "--accept-loss")
+        cluster.binary = OLD
     start_on_empty_folders(cluster)
     until(lambda: count(cluster, "plant") == 50, 5)
     after = count(cluster, "plant")

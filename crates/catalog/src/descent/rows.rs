@@ -19,7 +19,14 @@ impl Catalog {
     pub fn left_to_undo(&self) -> Vec<Left> {
         let Some(descent) = self.descent() else { return Vec::new() };
         let of_rows = self.rows_above(descent.to).flat_map(|(row, undo)| self.left_of(row.id, undo));
-        Left::total(self.left_by_reports().into_iter().chain([self.left_of_streams(&descent)]).chain(of_rows))
+        // An older release could not replay the catalog of the state that one brings back.
+        let grafts = Left::counted(
+            "restores and undeletes",
+            self.grafts().filter(|_| descent.to >= records::GRAFT.level()).count(),
+        );
+        Left::total(
+            self.left_by_reports().into_iter().chain([self.left_of_streams(&descent), grafts]).chain(of_rows),
+        )
     }
 
     /// Whether every member has finished what it began before the lowering, and the slots from then are trimmed.

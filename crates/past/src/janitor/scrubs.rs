@@ -19,7 +19,7 @@ pub(super) async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
     let (interval, mut scrubs) =
         (keeper.config.flush_interval, BTreeMap::<DatabaseId, (Scrub, Instant)>::new());
     let (mut last, mut dropped) = (keeper.log.current(), BTreeMap::<DatabaseId, [Instant; 2]>::new());
-    let (mut settlements, mut last_seamed) = (BTreeMap::new(), None);
+    let (mut settlements, mut last_seamed, mut last_ordered) = (BTreeMap::new(), None, None);
     let look_every = (interval / SCRUBS_PER_INTERVAL).min(5 * LOOK_EVERY);
     loop {
         keeper.env.doze(look_every).await;
@@ -53,7 +53,7 @@ pub(super) async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
         {
             tracing::warn!(%error, "cannot give up the seams of final retentions yet");
         }
-        if let Err(error) = Box::pin(any_value::tend_marks(keeper)).await {
+        if let Err(error) = Box::pin(any_value::tend_marks(keeper, &mut last_ordered)).await {
             tracing::warn!(%error, "cannot note yet that the deletes by any value of a tag have passed");
         }
         let kept = catalog.databases().filter(|_| catalog.horizon().is_some());
