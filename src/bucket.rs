@@ -46,7 +46,7 @@ impl WhichBucket {
         // The bucket of a local cluster would not follow these.
         match ["store-bucket", "store-region", "store-ca"].into_iter().find(|it| self.local.is_given(it)) {
             Some(flag) => bail!("--{flag}, given as a flag or a variable, needs --store"),
-            None => local_store(&self.local.dir),
+            None => self.local.check_exported_url().and_then(|()| local_store(&self.local.dir)),
         }
     }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command, FromArgMatches, value_parser};
-use windlass_local::Cluster;
+use windlass_local::{Cluster, Role};
 
 use crate::up::{DEFAULT_DIR, DIR_VARIABLE};
 
@@ -47,6 +47,19 @@ impl WhichCluster {
             name(id, &variable, other)
         );
         Ok(Some(cluster))
+    }
+
+    /// For a command that takes no URL. A shell that has gone on to another cluster may still have the folder of the last.
+    pub fn check_exported_url(&self) -> Result<()> {
+        let url = std::env::var("WINDLASS_URL").ok().filter(|it| !it.is_empty());
+        let Some(url) = url.filter(|_| self.source_of("dir") == Some(ValueSource::EnvVariable)) else {
+            return Ok(());
+        };
+        ensure!(
+            Cluster::read(&self.dir)?.with_role(Role::Node).any(|it| it.url == url.trim_end_matches('/')),
+            "{DIR_VARIABLE} names one cluster, and WINDLASS_URL another; unset one, or give --dir"
+        );
+        Ok(())
     }
 }
 

@@ -15,6 +15,6 @@ Found by a model that tried the release as an operator's engineer would.
 
 So the value is one with a line break, which no tag has. In the feed it is `true`: a `null` would match the rows *without* the tag in a consumer that compares with `get`.
 
-**Cost.** Release 0.8.1 would take such a delete for one of nothing. A mark in the catalog holds a lowering until no state of the past has one in force. Its `repair` with an older backup [can still bring the rows back](../open/admitted-previous_repair_brings_back_rows_of_a_tag.md).
+**Cost.** Release 0.8.1 would take such a delete for one of nothing. A mark in the catalog holds a lowering until no state of the past has one in force. Its `repair` with an older backup [can still bring the rows back](../bugs/admitted-previous_repair_brings_back_rows_of_a_tag.md).
 
 **Tests.** `the_series_that_have_a_tag_are_deleted_and_a_star_is_no_wildcard` in `tests/cluster/erasing.rs`, and `the_level_falls_only_once_no_state_has_a_delete_by_any_value` in the shard's `restores/offers.rs`.

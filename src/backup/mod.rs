@@ -47,6 +47,10 @@ pub const CONTENTS: Contents = Contents {
     mark_ends: |backup, bucket, name| Box::pin(mark_ends(backup, bucket, name)),
 };
 
+/// A restore that ends a move undoes nothing.
+const UNDONE: &str = "whatever was done after this backup is undone. Before clients connect, revoke again each token, grant \
+                      and group that was revoked since, and erase again what was erased since";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The backup's folder, or s3://BUCKET/PREFIX
@@ -287,9 +291,13 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     }
     let at = args.at.map(Into::into);
     let Some(database) = args.db else {
-        return windlass_backup::restore(&BackupArgs { at, ..args.ends.resolve()? }, args.prepare)
-            .await
-            .map(report);
+        let copied =
+            windlass_backup::restore(&BackupArgs { at, ..args.ends.resolve()? }, args.prepare).await?;
+        report(copied);
+        if !args.prepare && !matches!(copied.old_bucket, OldBucket::Closed | OldBucket::StaysOpen) {
+            println!("{UNDONE}");
+        }
+        return Ok(());
     };
     let (backup, name) = (
         Backup::open_at(&args.ends.place_alone()?, at).await?,

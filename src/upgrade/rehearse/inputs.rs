@@ -6,6 +6,9 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 
+/// In place of `random()`. One of them keeps every row of a sample, whichever way its condition goes.
+const DRAWS: [&str; 3] = ["0.25", "0", "0.999999999"];
+
 /// How much of an answer describes the cluster or its release, and so differs between any two.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum OfCluster {
@@ -48,13 +51,19 @@ pub fn of_cluster(sql: &str) -> OfCluster {
     }
 }
 
-/// The same query with the time `now`, and with no chance. `None` if its own text goes by neither.
-pub fn fixed(sql: &str, now: &str) -> Option<String> {
+/// The same query with the time `now`, once for each of [`DRAWS`] if it goes by chance. There is none if its own text goes by neither.
+pub fn fixed(sql: &str, now: &str) -> Vec<String> {
+    let mut texts = Vec::from_iter(DRAWS.iter().filter_map(|draw| with_constants(sql, now, draw)));
+    texts.dedup();
+    texts
+}
+
+fn with_constants(sql: &str, now: &str, draw: &str) -> Option<String> {
     let (tokens, mut text, mut at, mut has_changed) = (tokens(sql), String::new(), 0, false);
     while let Some(token) = tokens.get(at) {
         let constant = call(&tokens[at..]).and_then(|(name, count)| match &*name {
             "now" | "current_timestamp" => Some((format!("CAST('{now}' AS TIMESTAMPTZ)"), count)),
-            "random" => Some(("CAST(0.25 AS DOUBLE)".into(), count)),
+            "random" => Some((format!("CAST({draw} AS DOUBLE)"), count)),
             "uuid" => Some(("'00000000-0000-4000-8000-000000000000'".into(), count)),
             _ => None,
         });
@@ -82,12 +91,13 @@ fn only_tables_and_calls_count_and_no_strings_or_columns() {
     let sql = "SELECT 'it''s now()', \"a\"\"b\", now, NOW (), random() FROM t WHERE time < current_timestamp";
     let wanted = "SELECT 'it''s now()', \"a\"\"b\", now, CAST('T' AS TIMESTAMPTZ), CAST(0.25 AS DOUBLE) FROM t \
                   WHERE time < CAST('T' AS TIMESTAMPTZ)";
-    assert_eq!((fixed(sql, "T").as_deref(), fixed("SELECT now FROM t", "T")), (Some(wanted), None));
+    assert_eq!((&*fixed(sql, "T")[0], fixed("SELECT now FROM t", "T").len()), (wanted, 0));
+    assert_eq!([sql, "SELECT now()"].map(|it| fixed(it, "T").len()), [3, 1]);
     for seed in 0..2000 {
         let (dice, mut text) = (windlass_base::Env::seeded(seed), sql.to_owned());
         let [from, to] = [(); 2].map(|()| dice.random() as usize % sql.len());
         text.replace_range(from.min(to)..to, ["", "(", ")", "'", "now"][seed as usize % 5]);
         of_cluster(&text);
-        assert!(fixed(&text, "T").is_none_or(|it| fixed(&it, "T").is_none()), "{text}");
+        assert!(fixed(&text, "T").iter().all(|it| fixed(it, "T").is_empty()), "{text}");
     }
 }

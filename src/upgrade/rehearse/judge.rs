@@ -69,6 +69,8 @@ pub async fn at_a_glance([old, new]: Pair<'_>, probe: &Probe) -> Option<Outcome>
 
 /// Nothing else may be asked meanwhile. What the answers leave open is settled by a query that does not leave it so.
 pub async fn in_turns(pair: Pair<'_>, probe: &Probe) -> Outcome {
+    // A window that has rows now has them at this time too, however long the turns take.
+    let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let [old, new] = turns(pair, probe).await;
     let outcome = judge(probe, &old, &new);
     let (Answer::Rows(one), Answer::Rows(other)) = (&old[0], &new[0]) else { return outcome };
@@ -79,28 +81,46 @@ pub async fn in_turns(pair: Pair<'_>, probe: &Probe) -> Outcome {
         && keys(one)
             .zip(keys(other))
             .is_some_and(|(one, other)| probe.floats.agree(&one, &other) == Some(true));
-    let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-    let fixed = inputs::fixed(probe.text(), &now).map(|it| (it, Some(AGREES_IF_FIXED)));
-    let unlimited = unlimited.map(|it| (it, Some(AGREES_IF_UNLIMITED)));
+    let fixed =
+        Some((inputs::fixed(probe.text(), &now), Some(AGREES_IF_FIXED))).filter(|it| !it.0.is_empty());
+    let unlimited = unlimited.map(|it| (vec![it], Some(AGREES_IF_UNLIMITED)));
     let restated = match &outcome {
         _ if probe.of_cluster() != OfCluster::Nothing => None,
         Outcome::Same { .. } | Outcome::Refused(_) => None,
         Outcome::Varies(_) => fixed,
-        Outcome::Unknown(_) => fixed.or(with_keys.map(|it| (it, None))).or(unlimited),
+        Outcome::Unknown(_) => fixed.or(with_keys.map(|it| (vec![it], None))).or(unlimited),
         Outcome::Changed(_) => unlimited.filter(|_| may_be_ties),
     };
-    let Some((text, why)) = restated else { return outcome };
-    let probe = probe.restated(text);
-    let settled = match at_a_glance(pair, &probe).await {
-        Some(settled) => settled,
-        None => Box::pin(in_turns(pair, &probe)).await,
-    };
-    match (settled, why) {
+    let Some((texts, why)) = restated else { return outcome };
+    match (of_all(pair, probe, texts).await, why) {
+        // No row was compared, though it had some to the last.
+        (Outcome::Same { has_rows: false }, _) if matches!(old.last(), Some(Answer::Rows(it)) if it.count > 0) => {
+            outcome
+        }
         (Outcome::Same { .. }, Some(why)) => Outcome::Varies(why.into()),
         (Outcome::Refused(_), _) => outcome,
         (Outcome::Changed(_) | Outcome::Unknown(_), _) if matches!(outcome, Outcome::Changed(_)) => outcome,
         (settled, _) => settled,
     }
+}
+
+/// The worst outcome of a probe with each of these texts.
+async fn of_all(pair: Pair<'_>, probe: &Probe, texts: Vec<String>) -> Outcome {
+    let mut all = Vec::new();
+    for probe in texts.into_iter().map(|it| probe.restated(it)) {
+        all.push(match at_a_glance(pair, &probe).await {
+            Some(outcome) => outcome,
+            None => Box::pin(in_turns(pair, &probe)).await,
+        });
+    }
+    let rank = |it: &Outcome| match it {
+        Outcome::Refused(_) => 0,
+        Outcome::Same { has_rows } => 1 + u8::from(*has_rows),
+        Outcome::Varies(_) => 3,
+        Outcome::Unknown(_) => 4,
+        Outcome::Changed(_) => 5,
+    };
+    all.into_iter().max_by_key(rank).expect("there is a text")
 }
 
 async fn turns([old, new]: Pair<'_>, probe: &Probe) -> [Vec<Answer>; 2] {

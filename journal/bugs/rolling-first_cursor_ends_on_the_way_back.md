@@ -7,4 +7,8 @@ after the restart with an undo window, and before going back. Neither change was
 
 **Cause.** Probably that of `second/longer_undo_window_ends_young_cursor`.
 
+**Fix.** That of [its cause](second-longer_undo_window_ends_young_cursor.md).
+
+**Cost.** None.
+
 **Test.** `tests/bugs/rolling/bug_first_cursor_ends_on_the_way_back.py` runs that script in its first form. Once it holds, it replaces the second.
