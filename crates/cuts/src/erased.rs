@@ -112,10 +112,14 @@ impl Erased {
 
     /// Takes what a catalog has destroyed out of a reel, and returns whether that was anything.
     pub fn scrub(catalog: &Arc<Catalog>, reel: &mut Reel) -> bool {
-        let (erased, mut has_changed) =
-            (Self::new(catalog, reel.database, reel.id.stamp).of_raw_rows(), false);
+        Self::new(catalog, reel.database, reel.id.stamp).of_raw_rows().take_out_of(reel)
+    }
+
+    /// The same for what this has, which must be of the reel's database and stamp.
+    pub fn take_out_of(&self, reel: &mut Reel) -> bool {
+        let mut has_changed = false;
         reel.pieces.retain_mut(|piece| {
-            let Some(left) = erased.remove_from(piece.stamp, &piece.rows) else { return true };
+            let Some(left) = self.remove_from(piece.stamp, &piece.rows) else { return true };
             (piece.rows, has_changed) = (left, true);
             !piece.rows.is_empty()
         });

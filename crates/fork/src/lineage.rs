@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use windlass_base::Sequence;
-use windlass_log::stored::read_one;
+use windlass_log::stored::read_entries;
 
 use crate::Origin;
 
 const PATIENCE: Duration = Duration::from_secs(5);
+const READS_AT_ONCE: usize = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Lineage {
@@ -22,7 +24,10 @@ pub struct Lineage {
 
 impl Lineage {
     pub(crate) async fn is_of(&self, origin: &Origin) -> Result<bool> {
-        let entry = read_one(&origin.main_bucket()?.with_patience(PATIENCE), Sequence(self.entry)).await?;
-        Ok(entry.is_some_and(|it| it.hash() == self.hash))
+        let bucket = origin.main_bucket()?.with_patience(PATIENCE);
+        let mut entries = read_entries(&bucket, Sequence(self.entry), READS_AT_ONCE).boxed();
+        // Every later fork of the source has that entry too.
+        Ok(entries.try_next().await?.is_some_and(|it| it.hash() == self.hash)
+            && !entries.try_any(async |it| it.begins_a_fork()).await?)
     }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use windlass_base::{DatabaseId, Sequence};
+use windlass_base::{DatabaseId, Sequence, TableId};
 use windlass_catalog::records::ANY_VALUE;
-use windlass_catalog::{AnyValueMark, CURSOR_ENTRIES, Catalog, Entry};
+use windlass_catalog::{AnyValueMark, CURSOR_ENTRIES, Catalog, Entry, PastDeletes, RowDelete};
 use windlass_cuts::keys::{self, Kept};
 use windlass_files::Error;
 use windlass_log::LogError;
@@ -48,7 +48,13 @@ pub(crate) async fn tend_marks(
         }
     }
     if !catalog.scrubs_any_value() || may_scrub_for_good(&catalog) {
-        scrub_reels(keeper, &catalog).await?;
+        // Only reels still have the rows of a final one. Once those are clean it may stay on record, since it is then as good
+        // as the deletion of nothing that 0.8.1 takes it for. So no reel need go for its sake.
+        for last in
+            Vec::from_iter(catalog.databases().filter_map(|it| Some((it.id, it.last_final_by_any_value()?))))
+        {
+            scrub_reels(keeper, &catalog, last, &[]).await?;
+        }
         keeper.log.commit(Vec::from_iter(catalog.any_value_marks().map(AnyValueMark::forget))).await?;
     }
     Ok(())
@@ -78,17 +84,18 @@ fn may_scrub_for_good(catalog: &Catalog) -> bool {
     catalog.is_undoing(ANY_VALUE) && catalog.have_members_descended() && !catalog.has_reels_to_lower()
 }
 
-/// With the horizon past such a final deletion, only reels still have its rows. Once those are clean it may stay on record,
-/// since it is then as good as the deletion of nothing that 0.8.1 takes it for. So no reel need go for its sake.
-async fn scrub_reels(keeper: &Keeper, catalog: &Arc<Catalog>) -> Result<(), Error> {
-    for database in Vec::from_iter(catalog.databases()) {
-        let Some(last) = database.last_final_by_any_value() else { continue };
-        for listed in keeper.bucket.segments().list(&keys::reels(database.id)).await? {
-            if let Some((_, Kept::Reel(reel))) = Kept::parse(&listed.key)
-                && reel.stamp < last
-            {
-                scrub_reel(keeper, catalog, database.id, reel).await?;
-            }
+/// Takes the rows of a database's final deletions, and of the `lapsed` ones, out of its reels from before the entry `last`.
+async fn scrub_reels(
+    keeper: &Keeper,
+    catalog: &Arc<Catalog>,
+    (database, last): (DatabaseId, Sequence),
+    lapsed: &[(TableId, RowDelete)],
+) -> Result<(), Error> {
+    for listed in keeper.bucket.segments().list(&keys::reels(database)).await? {
+        if let Some((_, Kept::Reel(reel))) = Kept::parse(&listed.key)
+            && reel.stamp < last
+        {
+            scrub_reel(keeper, catalog, database, reel, lapsed).await?;
         }
     }
     Ok(())
@@ -109,9 +116,19 @@ impl Keeper {
             while let Some(entry) = entries.next().await {
                 match entry {
                     Err(LogError::Halted(_)) if found.last < recent && first <= recent => break,
-                    entry => found.take(&entry?, recent),
+                    entry => found.take(&entry?, recent)?,
                 }
                 tokio::task::consume_budget().await;
+            }
+        }
+        // That feed gives all that lies before a fence, and would not withhold their rows. None can be taken back by now.
+        for &database in &found.for_feeds {
+            let standing = found.deletes.standing(database).iter();
+            let lapsed = Vec::from_iter(
+                standing.filter(|it| it.1.rows.takes_any_value() && !catalog.keeps(it.1.sequence)).cloned(),
+            );
+            if let Some(last) = lapsed.iter().map(|it| it.1.sequence).max() {
+                scrub_reels(self, &catalog, (database, last), &lapsed).await?;
             }
         }
         let exists = |it: &DatabaseId| catalog.database(*it).is_some();
@@ -131,13 +148,15 @@ struct Unfenced {
     /// Whether it could read a backup from this time or an earlier one.
     was_lower: bool,
     bars_repairs: bool,
+    /// Those that a cursor can reach.
+    deletes: PastDeletes,
     for_feeds: BTreeSet<DatabaseId>,
     for_repairs: BTreeSet<DatabaseId>,
 }
 
 impl Unfenced {
     /// No cursor reaches back beyond the entry `recent`.
-    fn take(&mut self, entry: &Entry, recent: Sequence) {
+    fn take(&mut self, entry: &Entry, recent: Sequence) -> Result<(), Error> {
         self.last = entry.sequence;
         self.was_lower |= entry.level < ANY_VALUE.level();
         self.bars_repairs |= AnyValueMark::is_barred_in(entry);
@@ -146,5 +165,9 @@ impl Unfenced {
             self.for_feeds.extend((entry.sequence > recent).then_some(database));
             self.for_repairs.extend(self.was_lower.then_some(database));
         }
+        if entry.sequence > recent {
+            self.deletes.take(entry)?;
+        }
+        Ok(())
     }
 }

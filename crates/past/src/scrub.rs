@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use windlass_base::{DatabaseId, HashMap, HashSet, Sequence};
+use windlass_base::{DatabaseId, HashMap, HashSet, Sequence, TableId};
 use windlass_blob::Version;
-use windlass_catalog::{Catalog, Database, Region};
+use windlass_catalog::{Catalog, Database, Region, RowDelete};
 use windlass_cuts::keys::{self, Kept};
 use windlass_cuts::{Erased, PastError, ReelId};
 use windlass_files::Error;
@@ -134,7 +134,7 @@ impl Scrub {
                 }
                 Kept::Reel(reel) => {
                     if reel.stamp < self.below && self.reels.get(&listed.key) != Some(&listed.version) {
-                        match scrub_reel(keeper, catalog, id, reel).await? {
+                        match scrub_reel(keeper, catalog, id, reel, &[]).await? {
                             true => self.busy_at = Instant::now(),
                             false => _ = self.reels.insert(listed.key, listed.version),
                         }
@@ -215,12 +215,13 @@ impl Scrub {
     }
 }
 
-/// Returns whether it was written again.
+/// Also takes out the rows of the `lapsed` deletions. Returns whether it was written again.
 pub(super) async fn scrub_reel(
     keeper: &Keeper,
     catalog: &Arc<Catalog>,
     database: DatabaseId,
     id: ReelId,
+    lapsed: &[(TableId, RowDelete)],
 ) -> Result<bool, Error> {
     let mut reel = match keeper.past().reel(database, id).await {
         Ok(Some(reel)) => reel,
@@ -229,7 +230,14 @@ pub(super) async fn scrub_reel(
     };
     // In the oldest form, since this put may land after a lowering.
     let (catalog, key, level) = (catalog.clone(), reel.key(), windlass_catalog::records::CUTS.level());
-    let scrub = move || Erased::scrub(&catalog, &mut reel).then(|| reel.encode(catalog.cluster(), level));
+    let lapsed = lapsed.to_vec();
+    let scrub = move || {
+        Erased::new(&catalog, database, id.stamp)
+            .of_raw_rows()
+            .and(lapsed.into_iter())
+            .take_out_of(&mut reel)
+            .then(|| reel.encode(catalog.cluster(), level))
+    };
     let Some(object) = keeper.env.compute(scrub).await else { return Ok(false) };
     keeper.bucket.segments().put(&key, object).await?;
     Ok(true)

@@ -1,6 +1,10 @@
 //! What a query's text leaves open: the order of its rows, and which of them a limit keeps.
 
-use datafusion::sql::sqlparser::ast::{Expr, Ident, OrderByKind, Query, SelectItem, SetExpr, Statement};
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, GroupByExpr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, Visit, Visitor,
+};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
@@ -32,15 +36,33 @@ impl Shape {
             Some(OrderByKind::All(_)) => columns.iter().map(|&it| Some(it.into())).collect(),
             None => Vec::new(),
         };
-        let hides_keys = keys.contains(&None);
+        let hides_keys = keys.contains(&None) || keys.is_empty() && may_keep_inner_order(&query);
         let is_open = !hides_keys && query.limit_clause.take().is_some();
         Self {
             hides_keys,
-            with_keys: hides_keys.then(|| with_keys(Query::clone(&query), &keys)).flatten(),
+            with_keys: keys.contains(&None).then(|| with_keys(Query::clone(&query), &keys)).flatten(),
             order: keys.into_iter().map_while(|it| it).collect(),
             unlimited: is_open.then(|| query.to_string()),
         }
     }
+}
+
+/// Whether it hands on the rows of one subquery as they come, and some query within it sorts.
+fn may_keep_inner_order(query: &Query) -> bool {
+    struct Sorted;
+    impl Visitor for Sorted {
+        type Break = ();
+        fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+            if query.order_by.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+    }
+    let is_plain = |select: &Select| {
+        matches!(&select.from[..], [one] if one.joins.is_empty())
+            && select.distinct.is_none()
+            && matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty())
+    };
+    query.body.as_select().map_or(matches!(*query.body, SetExpr::Query(_)), is_plain)
+        && query.visit(&mut Sorted).is_break()
 }
 
 fn with_keys(mut query: Query, shown: &[Option<String>]) -> Option<String> {
@@ -87,6 +109,7 @@ fn a_limit_is_open_only_if_all_keys_of_the_order_are_in_the_answer() {
         Shape::of("SELECT id, s FROM t ORDER BY s, t.time DESC", &["id", "s"]).with_keys.unwrap(),
         "SELECT id, s, t.time AS sort_key_2 FROM t ORDER BY s, sort_key_2 DESC"
     );
+    assert_eq!(of("WITH r AS (SELECT * FROM t ORDER BY s) SELECT * FROM r LIMIT 2"), (String::new(), None));
     for odd in ["", "SHOW TABLES", "SELECT (", "SELECT 1 ORDER BY 0 LIMIT 1", "SELECT 1 ORDER BY 9 LIMIT 1"] {
         assert_eq!(of(odd), (String::new(), None), "{odd}");
     }

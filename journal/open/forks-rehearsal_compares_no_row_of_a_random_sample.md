@@ -1,11 +1,0 @@
-# Rehearsal compares no row of a random sample
-
-Found by an independent tester of the fixes.
-
-**How it showed.** A rehearsal says "with those fixed it agrees" of a view over `WHERE random() < 0.2`, and exits with 0, though it compared no row and the view's figure changes. Release 0.9.0 exits with 0 too.
-
-**Cause, as the tester read it.** `fixed` in src/upgrade/rehearse/inputs.rs puts 0.25 for `random()`, so a sample of up to a quarter has no rows. `in_turns` in judge.rs takes the agreement of those empty answers for that of the view.
-
-**Attempts.** None yet.
-
-**Test.** `tests/bugs/forks/bug_rehearsal_compares_no_row_of_a_random_sample.py`.
