@@ -8,16 +8,23 @@ use std::time::Duration;
 
 use http::HeaderMap;
 pub use ipnet::IpNet;
+use parking_lot::Mutex;
 use ppp::{HeaderResult, PartialResult, v1, v2};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A proxy sends its header as it connects, so a connection that is silent for this long has none.
 const HEADER_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_HEADER_BYTES: usize = 4096;
 /// Nothing wakes a reader who has only peeked at half a header.
 const PEEK_EVERY: Duration = Duration::from_millis(10);
+
+/// A proxy that sends headers does so with its health checks too, which come more often than this.
+const LATELY: Duration = Duration::from_secs(60);
+
+/// When this process last took a header, at any of its ports.
+static LAST_HEADER: Mutex<Option<Instant>> = Mutex::new(None);
 
 #[derive(Clone, Default)]
 pub struct Proxies(pub Vec<IpNet>);
@@ -70,7 +77,15 @@ impl Proxies {
         });
         let (length, client) = peeked.await.unwrap_or(Ok((0, None)))?;
         stream.read_exact(&mut start[..length]).await?;
+        if length > 0 {
+            *LAST_HEADER.lock() = Some(Instant::now());
+        }
         Ok((stream, client.unwrap_or(proxy)))
+    }
+
+    /// Whether any has sent a PROXY header in the last minute.
+    pub fn send_headers() -> bool {
+        LAST_HEADER.lock().is_some_and(|it| it.elapsed() < LATELY)
     }
 }
 

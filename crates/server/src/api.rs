@@ -37,6 +37,8 @@ pub struct ClusterView {
     pub cordons: Vec<String>,
     /// How many shards have yet to go back to nodes that have returned. Releases before 0.9.1 do not say.
     pub shards_due_home: usize,
+    /// Whether the node that answers has had a PROXY header in the last minute. Releases before 0.9.1 do not say.
+    pub gets_proxy_headers: bool,
     pub databases: usize,
     pub tables: u64,
     /// Views, and tables without time.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use windlass_roll::{Action, Node, Observation, Outcome, Phase, Roll, due, goes_back, judge, step};
 
 pub use self::args::Args;
-use self::obstacles::{check_order, check_site, check_soak};
+use self::obstacles::{check_balancer, check_order, check_site, check_soak};
 use super::fleet::Fleet;
 use super::ledger::Ledger;
 use super::levels::check_release;
@@ -162,6 +162,7 @@ impl Driver<'_> {
                 let installed = local.prepare(&self.fleet.view).await?;
                 self.wanted = self.wanted.take().or(installed);
             }
+            check_balancer(&self.fleet, self.wanted.as_deref()).await?;
         }
         if resumes {
             if unfinished.phase == Phase::Rolling && !goes_back(&unfinished) && !args.no_judge {

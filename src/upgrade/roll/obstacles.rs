@@ -1,13 +1,21 @@
 //! What keeps a roll from being carried out as it was asked for.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
+use futures::future::join_all;
+use tokio::time::timeout;
 use windlass_catalog::Hold;
-use windlass_roll::{Node, Plan};
-use windlass_server::api::ClusterView;
+use windlass_cluster::OLDEST_RELEASE;
+use windlass_roll::{Node, Plan, numbers};
 use windlass_server::api::sites::SiteView;
+use windlass_server::api::{ClusterView, NodeView};
 
 use super::Args;
 use crate::upgrade::fleet::Fleet;
+
+const FIRST_WITH_PROXY_HEADERS: &str = "0.9.0";
+const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Fails if the site's role does not allow this roll.
 pub async fn check_site(args: &Args, fleet: &Fleet) -> Result<()> {
@@ -21,6 +29,27 @@ pub async fn check_site(args: &Args, fleet: &Fleet) -> Result<()> {
         ensure!(!args.by_zone, "a standby does not know its nodes' zones: leave out --by-zone");
         ensure!(args.resume.flatten().is_none(), "a standby has no marks: pass --to in place of one");
     }
+    Ok(())
+}
+
+/// Fails if the release `to` would take what a balancer sends first for a bad request. The roll itself would not notice that,
+/// since it asks the nodes directly. A roll that names no release may be the one back after a lowering.
+pub async fn check_balancer(fleet: &Fleet, to: Option<&str>) -> Result<()> {
+    let is_lowered = fleet.view.lowered_at.is_some() && fleet.view.committed_level <= OLDEST_RELEASE.1.0;
+    if !to.map_or(is_lowered, |it| numbers(it) < numbers(FIRST_WITH_PROXY_HEADERS)) {
+        return Ok(());
+    }
+    let ask = async |node: &NodeView| {
+        let view = timeout(ANSWER_PATIENCE, fleet.at(node).get::<ClusterView>("/api/cluster")).await;
+        view.is_ok_and(|it| it.is_ok_and(|it| it.gets_proxy_headers)).then(|| node.name.clone())
+    };
+    let names = Vec::from_iter(join_all(fleet.view.nodes.iter().map(ask)).await.into_iter().flatten());
+    ensure!(
+        names.is_empty(),
+        "a balancer sends a PROXY header to {}, and releases before {FIRST_WITH_PROXY_HEADERS} would cut its clients off; \
+         nothing was restarted. Take `send-proxy-v2` out and wait a minute, or name a later release with --to",
+        names.join(", ")
+    );
     Ok(())
 }
 

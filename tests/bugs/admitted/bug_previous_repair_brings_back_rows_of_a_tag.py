@@ -13,7 +13,23 @@ Cause: Release 0.8.1 reads retired deletes from the log, and takes "any value" f
 from cluster import previous, previous_version, product, up
 from finding import CONTROL, conclude
 from network import save
-from rig import SECOND, START, await_retirement, command, count, flush, folder, let_the_wal_go, listed, main_bucket, must, need, start_on_empty_folders, stop, until
+from rig import (
+    SECOND,
+    START,
+    await_retirement,
+    command,
+    count,
+    flush,
+    folder,
+    let_the_wal_go,
+    listed,
+    main_bucket,
+    must,
+    need,
+    start_on_empty_folders,
+    stop,
+    until,
+)
 
 OLD, NEW = previous(), product()
 with folder() as place, up("--nodes", "1", "--store-nodes", "1", "--", "--grace=0s", "--flush-interval=2s", "--undo-window=0s", binary=OLD) as cluster:
@@ -34,8 +50,8 @@ with folder() as place, up("--nodes", "1", "--store-nodes", "1", "--", "--grace=
     stop(cluster)
     bucket.delete(*lost)
     cluster.binary = NEW if CONTROL else OLD
-    if command(cluster, "repair", "--backup", place, "--accept-loss").returncode:
-        need(not CONTROL, "this release's repair")
+    if (first := command(cluster, "repair", "--backup", place, "--accept-loss")).returncode:
+        need(not CONTROL and "malformed bytes" in first.stderr, "a repair that ends, or stops at the lowering's record")
         cluster.binary = NEW
         must(cluster, "repair", "--backup", place, "--accept-loss")
         cluster.binary = OLD

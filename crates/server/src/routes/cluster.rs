@@ -106,6 +106,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
             .collect(),
         cordons: catalog.cordons().filter(|_| !is_standby).map(String::from).collect(),
         shards_due_home: if is_standby { 0 } else { windlass_cluster::shards_due_home(catalog) },
+        gets_proxy_headers: windlass_door::Proxies::send_headers(),
         databases: catalog.listed_databases().count(),
         tables: catalog.listed_databases().map(|database| u64::from(database.table_count)).sum(),
         other_tables: catalog.listed_databases().map(|database| other_tables(database).count()).sum(),
