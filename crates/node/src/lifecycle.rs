@@ -100,7 +100,9 @@ impl Lifecycle {
         if let Some(bookmark) = self.config.log.bookmark.as_ref().filter(|_| !left.is_empty())
             && bookmark.is_continued_by(&self.bucket, log).await?
         {
+            let won = Vec::from_iter(left.iter().filter(|it| spares.had_won(it.0)).cloned());
             windlass_stream::spare::put_back(&self.bucket, &log.current(), left).await?;
+            windlass_stream::spare::keep_sealed_over(&self.bucket, &log.current(), won).await?;
         }
         spares.discard_left();
         Ok(())

@@ -294,6 +294,8 @@ impl<'a> Janitor<'a> {
         let mut databases: BTreeSet<_> =
             copies.filter_map(|it| it.borrower()).flat_map(|it| it.lenders).collect();
         databases.extend(garbage.keys());
+        // A copy that nobody has written to has no folder.
+        databases.extend(terms.catalog.databases().filter(|it| is_whole && it.has_finals()).map(|it| it.id));
         // The tables of contents go before their reels.
         for folder in if is_whole { keeper.past().folders().await? } else { BTreeSet::new() } {
             if let Some(database) = keys::database_of(&folder) {

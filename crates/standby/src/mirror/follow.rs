@@ -14,6 +14,7 @@ use windlass_catalog::{Catalog, Entry, Standby};
 use windlass_log::stored::entry_key;
 use windlass_stream::slot::SlotId;
 
+use super::lowering::Lowering;
 use super::needs::undeletes::Undeletes;
 use super::reels::Reels;
 use super::room::with_advice;
@@ -47,6 +48,7 @@ pub(super) struct Progress {
     has_heard: bool,
     pub reels: Reels,
     pub undeletes: Undeletes,
+    lowering: Lowering,
 }
 
 impl Progress {
@@ -163,6 +165,9 @@ impl Mirror {
         let (catalog, staged) = ahead.clone();
         self.prepare_for(&catalog, base.as_deref(), Source::of(&nodes)).await?;
         self.bring_over(progress, &catalog, &cut, base.as_deref()).await?;
+        if base.as_ref().is_some_and(|it| catalog.is_lowered_since(it.catalog.sequence())) {
+            Box::pin(self.delete_newer_reels(&progress.undeletes.needed)).await?;
+        }
         let brought = Box::pin(self.bring_undeletes(&catalog, &mut progress.undeletes)).await;
         progress.spared.extend(progress.undeletes.needed.iter().cloned());
         brought?;
@@ -182,7 +187,9 @@ impl Mirror {
         progress.fall_back();
         progress.wants_all_manifests = false;
         self.show_next().await?;
-        self.note_lag(asked, Duration::ZERO);
+        if self.has_lowered(&catalog, &mut progress.lowering).await {
+            self.note_lag(asked, Duration::ZERO);
+        }
         Ok(())
     }
 

@@ -6,6 +6,7 @@ mod copy;
 mod entries;
 mod follow;
 mod link;
+mod lowering;
 mod needs;
 mod reels;
 mod reread;
