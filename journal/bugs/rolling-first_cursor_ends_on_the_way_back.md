@@ -11,4 +11,4 @@ after the restart with an undo window, and before going back. Neither change was
 
 **Cost.** None.
 
-**Test.** `tests/bugs/rolling/bug_first_cursor_ends_on_the_way_back.py` runs that script in its first form. Once it holds, it replaces the second.
+**Test.** That script has its first form again, with one cursor throughout.

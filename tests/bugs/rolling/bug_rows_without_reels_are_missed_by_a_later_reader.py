@@ -5,7 +5,7 @@ Promise: P1, P8, P9
 Takes: `--undo-window 0s`, and a later change of mind
 Shows: never yet. It guards the places where writers begin to keep reels again, and where a lowering rewrites them
 Trigger: A client writes throughout. The feed begins while slots are being trimmed and nodes are killed. The nodes restart with a window, rows are deleted, taken
-    back, restored and erased, and the level is lowered. The feed is read from before all that, and goes on under the previous release. In the control there is always a window.
+    back, restored and erased, and the level is lowered. Each release then reads the feed from its first cursor. In the control there is always a window.
 Cause: None is known.
 """
 
@@ -60,11 +60,6 @@ def feed(cursor: str) -> tuple[list[dict], str]:
     expect(False, "the feed answers in time")
 
 
-def cursor_from_here() -> tuple[str, int]:
-    """bug_first_cursor_ends_on_the_way_back.py runs this script with one cursor throughout."""
-    return (start, first) if __name__ == "with_one_cursor" else (feed("")[1], len(saved) + 1)
-
-
 def check_feed(cursor: str, first: int, last: int, erased: bool) -> None:
     found = set()
     print(f"the feed from {first} to {last}")
@@ -101,7 +96,7 @@ with up("--nodes", "3", "--store-nodes", "1", "--", *FLAGS) as cluster, ThreadPo
             node.entry["argv"] = ["--undo-window=1h" if it.startswith("--undo-window") else it for it in node.entry["argv"]]
             node.restart(product())
         time.sleep(3)
-        (start, first), before = cursor_from_here(), len(saved)
+        before = len(saved)
         save(cluster, cluster.nodes[0], "plant", "secret,id=late n=1i 2")
         time.sleep(2)
         moment = datetime.now(UTC).isoformat()
@@ -113,7 +108,6 @@ with up("--nodes", "3", "--store-nodes", "1", "--", *FLAGS) as cluster, ThreadPo
         expect([count("plant", "kept"), count("copy", "secret"), count("copy", "m", f"n < {before}")] == [50, 0, before * DEVICES], "the past is whole")
         must("upgrade", "lower", "--to", previous_version())
         check_feed(start, first, saved[-1], True)
-        start, first = cursor_from_here()
         for node in cluster.nodes:
             node.restart(previous())
         last = saved[-1]
