@@ -567,11 +567,12 @@ def test_integers_are_not_saved_as_the_bits_of_floats(
                 adbc_driver_postgresql.dbapi.connect(uri(cluster, db)),
                 readings(**columns),
             )
-    for kind, values in [
-        ("float8", [1.0, 2.0, 3.5, -4.0]),
-        ("float4", [1500.0, 3.0, 0.0, -4.0]),
-        ("text", ["tripping"] * 4),
-    ]:
+    others: dict[str, list[Any]] = {
+        "float8": [1.0, 2.0, 3.5, -4.0],
+        "float4": [1500.0, 3.0, 0.0, -4.0],
+        "text": ["tripping"] * 4,
+    }
+    for kind, values in others.items():
         with (
             psycopg.connect(uri(cluster, db), autocommit=True) as link,
             pytest.raises(psycopg.Error, match="another type"),
