@@ -406,7 +406,10 @@ impl Driver<'_> {
     /// Only a roll back goes on without that, since the release that it leaves may be the reason.
     async fn are_shards_home(&self, awaited_since: Instant) -> Result<bool> {
         let (due, waited) = (self.fleet.shards_due_home().await, awaited_since.elapsed());
-        if due > 0 && self.roll.phase == Phase::RollingBack && waited >= self.patience.start {
+        if due > 0
+            && self.roll.phase == Phase::RollingBack
+            && waited >= self.patience.start.min(PATIENCE.start)
+        {
             println!("going on, although {due} shards have yet to return to their nodes");
             return Ok(true);
         }

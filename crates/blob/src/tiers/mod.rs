@@ -108,9 +108,6 @@ impl<'a> Segments<'a> {
     where
         F: Future<Output = Result<Option<T>, StoreError>>,
     {
-        if self.are_tiered() && self.silence() > NO_READS_AFTER {
-            self.probe().await;
-        }
         match self.store.filter(|_| self.are_tiered() && self.silence() > NO_READS_AFTER) {
             Some(store) => Err(store.blame(StoreError::Unavailable("it does not answer".into()))),
             None => Ok(self.ask(get).await?.flatten()),

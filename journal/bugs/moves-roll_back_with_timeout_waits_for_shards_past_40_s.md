@@ -6,6 +6,6 @@ Found by an independent tester of the fixes.
 
 **Cause, as the tester read it.** `Driver::are_shards_home` in src/upgrade/roll/mod.rs goes on after `patience.start`, which `--timeout` sets to its whole value. The wait begins anew at each step.
 
-**Attempts.** None yet.
+**Fix.** A roll back waits for 40 s, or for `--timeout` if that is less. It costs nothing.
 
 **Test.** `tests/bugs/moves/bug_roll_back_with_timeout_waits_for_shards_past_40_s.py`.
