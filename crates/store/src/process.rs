@@ -38,7 +38,7 @@ const SCRUB_ROSTER_EVERY: Duration = Duration::from_secs(600);
 const BACKLOG: u32 = 4096;
 
 /// How the names of the store's files and folders begin.
-const OWN_NAMES: [&str; 6] = ["group-", "roster", "reserve", "lock", "zones", "moved"];
+const OWN_NAMES: [&str; 7] = ["group-", "roster", "reserve", "lock", "zones", "moved", "founded"];
 
 pub async fn serve(args: Args, underlay: Option<Arc<dyn Underlay>>) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -29,7 +29,9 @@ const FOUNDED: &str = "founded";
 pub(super) fn was_founded_lately(dir: &Path, began_blank: bool) -> io::Result<bool> {
     let sign = dir.join(FOUNDED);
     if began_blank {
-        File::create(&sign)?.sync_all()?;
+        let mut file = File::create(&sign)?;
+        file.write_all(b"This folder was empty at this file's time.\n")?;
+        file.sync_all()?;
     }
     let age = sign.metadata().and_then(|it| it.modified()).map(|it| it.elapsed().unwrap_or_default());
     Ok(age.is_ok_and(|it| it < DOUBTED_FOR))
