@@ -12,7 +12,7 @@ const LEVELS: [(&str, u16, u16); 11] = [
     ("0.8.0", 94, 3),
     ("0.8.1", 94, 3),
     ("0.9.0", 109, 3),
-    ("0.9.1", 112, 3),
+    ("0.9.1", 113, 3),
 ];
 
 /// The feature level of a release, unless it is later than this one.
