@@ -48,6 +48,25 @@ def mix(folder: Path, *phases: str) -> str:
     )
 
 
+def traced(folder: Path) -> str:
+    """The burst's figures, its latencies by kind, and the sums of `shares.py`."""
+    phase = json.loads((folder / "report.json").read_text())["phases"]["burst"]
+    latencies = (
+        f"{kind} {it['p50_ms']:.1f}/{it['p99_ms']:.0f}/{it['max_ms']:.0f}"
+        for kind, it in phase["latency"].items()
+    )
+    shares = (folder / "shares").read_text()
+    each = re.findall(r"^(?!all)\S+: cpu ([\d.]+)", shares, re.MULTILINE)
+    return "\n  ".join(
+        [
+            mix(folder, "burst", "steady"),
+            f"p50/p99/slowest: {', '.join(latencies)}",
+            f"cores of each process: {' '.join(each)}",
+            *shares.splitlines()[-3:],
+        ]
+    )
+
+
 def overload(folder: Path) -> str:
     figures = json.loads((folder / "report.json").read_text())
 
@@ -96,6 +115,9 @@ LOAD = "$TOOLS/windlass-load --json $DIR/report.json"
 RUN = f"{LOAD} run {CLUSTER} --audit-every 400"
 WIND = f"{RUN} --scale 1 --history-interval 1h"
 UTILITY = f"{RUN} --utility --analysts 0 --history-interval 6h --warm-up 10s"
+BURST = f"{UTILITY} --scale 1 --duration 25s --serve-flags '--memory 12GiB --undo-window 0s --disk-cache 1GiB'"
+SHARES = f"{ROOT}/tools/load/shares.py $DIR/cluster $((START + 10)) 24 >$DIR/shares"
+MANY = f"{WIND} --nodes 150 --duration 20s"
 STORM = f"$TOOLS/windlass-storm raced {CLUSTER} --nodes 150 --tables 8000 --columns 500000 --calm 3s --duration 15s"
 STEP = f"{ROOT}/tools/load/small_nodes.py --seconds 10 40 0"
 DEVICES = f"PORT=12000 {ROOT}/experiments/cost-of-rows/devices.sh"
@@ -105,8 +127,9 @@ SCENES = {
         f"{WIND} --roll --warm-up 5s --duration 42s",
         lambda folder: mix(folder, "steady", "restart"),
     ),
-    "many": Scene(
-        8, f"{WIND} --nodes 150 --duration 20s", lambda folder: mix(folder, "steady")
+    "many": Scene(8, MANY, lambda folder: mix(folder, "steady")),
+    "many-storm": Scene(
+        8, f"{MANY} --storm 5000", lambda folder: mix(folder, "steady")
     ),
     "s3": Scene(
         8, f"{WIND} --s3-like --duration 20s", lambda folder: mix(folder, "steady")
@@ -122,9 +145,12 @@ SCENES = {
         lambda folder: mix(folder, "catch-up"),
     ),
     "burst": Scene(
+        32, BURST, lambda folder: mix(folder, "burst", "steady"), is_on_disk=True
+    ),
+    "traced-burst": Scene(
         32,
-        f"{UTILITY} --scale 1 --duration 25s --serve-flags '--memory 12GiB --undo-window 0s --disk-cache 1GiB'",
-        lambda folder: mix(folder, "burst", "steady"),
+        f"START=$(($(date +%s) + 40)); {SHARES} & {BURST} --start-at $START",
+        traced,
         is_on_disk=True,
     ),
     "overload": Scene(

@@ -69,8 +69,12 @@ def main(folder: str, start: float, seconds: float) -> None:
 
     before = read_all()
     time.sleep(max(0, start + seconds - time.time()))
-    for name, after in read_all().items():
-        rates = {key: it / 1e9 / seconds for key, it in (after - before[name]).items()}
+    spent = {name: after - before[name] for name, after in read_all().items()}
+    for role in "node", "store":
+        names = (it["name"] for it in cluster["processes"] if it["role"] == role)
+        spent[f"all {role}s"] = sum((spent[it] for it in names), Counter[str]())
+    for name, times in spent.items():
+        rates = {key: it / 1e9 / seconds for key, it in times.items()}
         shown = (f"{key} {it:.2f}" for key, it in rates.items() if it >= 0.005)
         print(f"{name}: {', '.join(shown)}")
 
