@@ -106,3 +106,33 @@ Three runs each in turn, on one 8-core machine, with everything else that 0.5.0 
 Both are misses. A small write still costs its node about 200 µs, of which a quarter is in the kernel, and gathering two to a wake-up did not lessen
 that. No step that is left is worth more than a few percent. The next to try are the profile for the dependencies and for `segment`, and not waking
 a node for the two replies of a tail read while it waits for a scan anyway, which by the counts is worth 2%.
+
+## A wider profile, and optimising at the link
+
+**Problem.** The profile covered 20 of our crates. The parser, the memtable and every library were left out, so tokio's scheduler, hyper and the hash maps were laid out by guess,
+and no call across crates was inlined unless it was generic. It had also gone stale over the fixes of 0.9.1. A profile of the utility has no function over 1% but the allocator, copies and the parser, so layout is what is left.
+
+Four builds of one tree ran side by side, on 8 cores each of an idle machine of 32, with one seed and a new order of cores each time (`experiments/cold-code/side_by_side.sh`). The last three share one training. No answer was wrong.
+
+| Cores of the nodes | The stale profile | Renewed | And for all crates but the general engine's | And thin LTO |
+|---|---|---|---|---|
+| The wind fleet through a roll | 1.67, 1.70, 1.69 | 1.61, 1.63, 1.63 | 1.52, 1.51, 1.53 | 1.45, 1.51, 1.49 |
+| Against the column before, by the means | | -3.7% | -6.6% | -2.6% |
+| A fifth of the utility | 2.98, 3.16, 3.04 | 3.00, 2.96, 2.82 | 2.92, 3.13, 2.57 | 2.83, 2.84, 2.52 |
+| The same | | -4.4% | -1.8% | -5.0% |
+| The store, in the roll | 0.51, 0.52, 0.51 | 0.50, 0.48, 0.49 | 0.50, 0.45, 0.49 | 0.50, 0.48, 0.47 |
+| Seconds to build, all four at once | 1,054 | 1,040 | 1,028 | 1,106 |
+
+So the three steps take 12% off the nodes in the roll, and 11% in the utility, whose runs scatter too much to share that out.
+
+The crates that work on points had been left out for fear that a training of mixes would spoil their loops. With `-pgso=false`, code that the training did not reach is still compiled for speed. Loading at saturation, which is not trained, did not get slower:
+
+| Million points a CPU-second | Stale | Renewed | All crates | And LTO |
+|---|---|---|---|---|
+| 2 fields | 2.9, 2.9, 2.8 | 2.9, 2.9, 3.3 | 3.4, 3.2, 2.9 | 2.9, 2.9, 3.3 |
+| TSBS | 4.8, 5.0, 4.6 | 5.6, 4.9, 4.6 | 5.0, 5.0, 5.0 | 5.4, 4.8, 5.0 |
+| 50 fields | 7.5, 7.1, 6.8 | 9.0, 7.4, 8.2 | 8.2, 7.7, 7.4 | 7.8, 8.6, 7.4 |
+
+- Cargo's metadata of a library changes with the setting for LTO, and with it every name in the profile. So the wrapper now gives libraries a fixed one too, and the counting build can do without LTO.
+- The counting build now has its own folder, and a change of the profile rebuilds the libraries as well.
+- Not tried: fat LTO, which is one thread over 300 MB of code; a profile for DataFusion and Arrow, which needs a training of large queries; and BOLT.
