@@ -90,7 +90,8 @@ pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> O
     };
     // Each of a table's homes has its schema.
     let shard = shards.get(door.env.random() as usize % shards.len().max(1))?;
-    let writer = session.shards.streams().referee(&catalog, catalog.route(shard)?.stream)?;
+    let (streams, stream) = (session.shards.streams(), catalog.stream(catalog.route(shard)?.stream)?);
+    let writer = streams.referee(&catalog, stream.id)?;
     let referral = Referral {
         token: if let Caller::Scoped(token) = caller { Some(token.listed_hash()?) } else { None },
         address: address.map(|address| address.to_string()),
@@ -98,9 +99,13 @@ pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> O
         sql: &sql,
         format,
     };
-    let to = writer.peer_address.as_str().into();
-    let call = referrals.network.call(&to, Service::Referral, referral.encode().into());
-    let reply = timeout(door.env.stretch(PATIENCE), call).await.ok().and_then(Result::ok).unwrap_or_default();
+    let (network, to) = (referrals.network.clone(), writer.peer_address.as_str().into());
+    let message = referral.encode().into();
+    let call = async {
+        let mut turn = streams.turn_to_ask(&catalog, stream, database.id).await;
+        turn.carry(async move { network.call(&to, Service::Referral, message).await }).await.ok()
+    };
+    let reply = timeout(door.env.stretch(PATIENCE), call).await.ok().flatten().unwrap_or_default();
     match Reply::decode(&reply) {
         Ok(Reply::Answer(body)) => return Some(reply.slice_ref(body)),
         Ok(Reply::Failed) => {}

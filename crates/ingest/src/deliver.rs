@@ -21,6 +21,8 @@ use crate::receiver::Shared;
 
 /// A first copy sent this close to the deadline would mostly turn a clean failure into an unknown one.
 const LAST_CALL: Duration = Duration::from_millis(150);
+/// The same for a home that has a queue.
+const LAST_CALL_BEHIND_QUEUE: Duration = Duration::from_secs(1);
 
 /// The most rows in flight for one request. They are copied into a message and again into a slot, and a writer can
 /// push back only between batches.
@@ -190,16 +192,26 @@ pub(crate) async fn send(
     is_allowed: Allowed<'_>,
     progress: &Progress,
 ) -> (Verdict, Sequence) {
-    let turn = shared.streams.turn(stream, batch.database, batch.bytes(), progress.author.is_backlog).await;
-    if progress.is_too_late(LAST_CALL) {
+    let refuse = |cause, sequence| {
+        progress.expose(1);
+        (Verdict::Refused(cause), sequence)
+    };
+    let Some(routed) = catalog.stream(stream) else { return refuse(Cause::Moved, catalog.sequence()) };
+    progress.note_wait_for_turn();
+    let turn = shared.streams.turn(catalog, routed, &batch, progress.author.is_backlog).await;
+    if progress.is_too_late(LAST_CALL)
+        || turn.is_behind_queue && Instant::now() + LAST_CALL_BEHIND_QUEUE > progress.deadline()
+    {
         drop(turn);
         return std::future::pending().await;
     }
     // Its token may have been revoked while it waited for its turn, or for a writer that takes it.
     let newest = shared.log.current();
     if !is_allowed(&newest) {
-        progress.expose(1);
-        return (Verdict::Refused(Cause::Stale), newest.sequence());
+        return refuse(Cause::Stale, newest.sequence());
+    }
+    if newest.stream(stream).is_none_or(|it| it.current().number != routed.current().number) {
+        return refuse(Cause::Moved, newest.sequence());
     }
     drop(newest);
     let ticket = shared.tickets.issue();

@@ -202,6 +202,14 @@ impl Progress {
         self.state.lock().obstacle = obstacle;
     }
 
+    /// A database that has lost an object is held back for that, and not for its load.
+    pub fn note_wait_for_turn(&self) {
+        let obstacle = &mut self.state.lock().obstacle;
+        if *obstacle != Obstacle::Damaged {
+            *obstacle = Obstacle::OwnerOverloaded;
+        }
+    }
+
     /// How long to wait before the next attempt. It doubles up to a bound.
     pub fn next_pause(&self, env: &Env) -> Duration {
         self.state.lock().backoff.next_pause(env)

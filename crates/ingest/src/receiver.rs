@@ -23,7 +23,7 @@ use crate::expiry::{ClusterTime, TimeSource};
 use crate::input::{Input, Rest};
 use crate::permit::{ANYWHERE, Permit};
 use crate::progress::{Obstacle, Progress};
-use crate::refer::{Credit, Sent, Suspensions, parser, refer};
+use crate::refer::{Scattered, Sent, parser, refer};
 use crate::refusals::Refusals;
 use crate::resolve::resolve;
 use crate::room::Room;
@@ -73,9 +73,7 @@ pub(crate) struct Shared {
     pub room: Room,
     /// The shared part of `room`.
     pub memory: Budget,
-    pub credit: Credit,
-    pub without_credit: Suspensions,
-    pub scattered: Suspensions,
+    pub scattered: Scattered,
     pub patience: Duration,
 }
 
@@ -182,9 +180,7 @@ impl Receiver {
             counters,
             memory: room.shared.clone(),
             room,
-            credit: Credit::default(),
-            without_credit: Suspensions::default(),
-            scattered: Suspensions::default(),
+            scattered: Scattered::default(),
             patience: config.patience,
         });
         shared.streams.parse_with(parser(Arc::downgrade(&shared)));
@@ -208,11 +204,6 @@ impl Receiver {
             Some(outcome) => outcome,
             None => self.write_after(began.elapsed(), target, ANYWHERE, body, options).await,
         }
-    }
-
-    /// Whether a write to a database is worth reading. It is not while its home turns writes away.
-    pub fn has_credit(&self, database: &str) -> bool {
-        self.0.log.current().database_named(database).is_none_or(|it| !self.0.without_credit.has(it.id))
     }
 
     /// Has the writer of the database's stream parse and save a body, where that is cheaper. `None` if nothing was

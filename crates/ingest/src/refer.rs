@@ -8,10 +8,10 @@
 //! whole answer, and the next writer can give it if this one fails. A home that finds lines to refuse therefore only names
 //! them, and is sent the others again. What no home takes, the receiver parses.
 
-mod credit;
 mod cut;
 mod glance;
 mod home;
+mod scattered;
 mod text;
 
 use std::sync::OnceLock;
@@ -28,9 +28,9 @@ use windlass_catalog::{Catalog, Database};
 use windlass_line::{Clock, first_line};
 use windlass_stream::{Batch, Content};
 
-pub(crate) use self::credit::{Credit, Suspensions};
 use self::cut::{Lines, only_stream};
 pub(crate) use self::home::parser;
+pub(crate) use self::scattered::Scattered;
 use self::text::{Opened, Remark, Text, Unopened, open, text_bytes};
 use crate::deliver::{pause, send};
 use crate::input::Input;
@@ -43,15 +43,9 @@ use crate::{Outcome, WriteOptions};
 /// A larger body is part of a bulk load. It repays the loading of its tables, and is best parsed by all the nodes.
 const MAX_SENT_BYTES: usize = 512 << 10;
 const MAX_TEXT_BYTES: usize = 8 << 20;
-/// A body is offered again to a home that has no credit, at this interval, until its client has waited this long.
-const OFFER_EVERY: Duration = Duration::from_millis(400);
-const OFFER_FOR: Duration = Duration::from_millis(600);
-/// A body follows its shards for as long, or this many times. They move when the cluster is busiest, and its receiver is cold.
-const MOVES_FOLLOWED: u32 = 3;
-/// How long a node refuses a database's writes by itself, once its home has refused one for good.
-const WITHOUT_CREDIT: Duration = Duration::from_millis(300);
-/// How long it parses a database's large bodies itself, once it has inflated one only to find that it had better.
-const SCATTERED: Duration = Duration::from_secs(5);
+/// A body follows its shards until its client has waited this long, or this many times. They move when the cluster is busiest,
+/// and its receiver is cold.
+const MOVES_FOLLOWED: (Duration, u32) = (Duration::from_millis(600), 3);
 /// More text than this, for so few tables, repays the loading of their schemas. Its rows cost less to send than its pieces.
 const SMALL_BYTES: usize = 16 << 10;
 const FEW_TABLES: usize = 8;
@@ -161,7 +155,7 @@ impl Referral<'_> {
             if self.rest.as_ref().is_some_and(Lines::is_empty) && self.progress.is_exposed() {
                 return self.conclude();
             }
-            let (progress, is_early) = (&self.progress, self.progress.waited() < OFFER_FOR);
+            let (progress, is_early) = (&self.progress, self.progress.waited() < MOVES_FOLLOWED.0);
             let gravity = |&(cause, _): &_| match cause {
                 Cause::Moved => 0,
                 Cause::Overloaded => 1,
@@ -169,18 +163,14 @@ impl Referral<'_> {
             };
             match causes.into_iter().max_by_key(gravity) {
                 None => {}
-                Some((Cause::Moved, sequence)) if is_early || moves < MOVES_FOLLOWED => {
+                Some((Cause::Moved, sequence)) if is_early || moves < MOVES_FOLLOWED.1 => {
                     moves += 1;
                     pause(shared, &catalog, sequence, progress).await;
                 }
-                // With some lines saved, failing early spares nobody anything.
-                Some((Cause::Overloaded, _)) if is_early || progress.is_exposed() => {
-                    progress.note(Obstacle::OwnerOverloaded);
-                    sleep(shared.env.jitter(OFFER_EVERY)).await;
-                }
+                // The next offer waits for its database's trial, or for credit.
                 Some((Cause::Overloaded, _)) => {
-                    shared.without_credit.suspend(database.id, WITHOUT_CREDIT);
-                    return Some(progress.fail(Obstacle::OwnerOverloaded));
+                    progress.note(Obstacle::OwnerOverloaded);
+                    sleep(progress.next_pause(&shared.env)).await;
                 }
                 Some((Cause::Stale, _)) if progress.waited() + home::GIVES_UP_EARLIER >= shared.patience => {
                     return Some(progress.fail(Obstacle::Catalog));
@@ -217,7 +207,7 @@ impl Referral<'_> {
         let cut = cut.and_then(|lines| lines.cut(body, catalog, database, &directory));
         let Some(cut) = cut.filter(|it| it.homes.len() <= 1 || !is_large || it.tables > FEW_TABLES) else {
             if is_large {
-                scattered.suspend(database.id, SCATTERED);
+                scattered.note(database.id);
             }
             return None;
         };
@@ -240,9 +230,11 @@ impl Referral<'_> {
         let means_default = matches!(self.target, Target::DefaultOf(_));
         let takes_remark = catalog.level() >= HOME_REMARKS.level();
         let text = Text { precision, now, means_default, is_gzipped, body }.seal(takes_remark);
+        let inflated_bytes = text_bytes(body, is_gzipped);
         drop(packed);
         let remark = OnceLock::new();
-        let batch = Batch { database, content: Content::Text { text: &text, remark: &remark } };
+        let batch =
+            Batch { database, content: Content::Text { text: &text, inflated_bytes, remark: &remark } };
         let is_allowed = |now: &Catalog| now.sequence() == catalog.sequence() || self.is_permitted(now);
         let (verdict, sequence) =
             send(self.shared, catalog, *stream, batch, &is_allowed, &self.progress).await;

@@ -12,10 +12,10 @@ use windlass_catalog::{Catalog, Member, ShardRange, Stream};
 use windlass_peer::CallError;
 
 use crate::config::due_patience;
-use crate::link::ask;
+use crate::credit::{Sign, Turn};
+use crate::link::{address, ask};
 use crate::message::{Append, Ask, Reply, Report, Request, bytes_of};
 use crate::succession::ended;
-use crate::window::{Sign, Turn};
 use crate::{Author, Parser, Streams};
 
 /// The pauses between copies of a batch. News of the generation's end cuts one short.
@@ -35,14 +35,14 @@ pub enum Content<'a> {
     Rows(Vec<(ShardRange, &'a Rows)>),
     /// For the writer's [`Parser`]. If that makes nothing of it, the batch is refused as stale. A refusal may come with the
     /// parser's remark, which the next writer cannot give.
-    Text { text: &'a [u8], remark: &'a OnceLock<Bytes> },
+    Text { text: &'a [u8], inflated_bytes: usize, remark: &'a OnceLock<Bytes> },
 }
 
 impl Batch<'_> {
-    pub fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         match &self.content {
             Content::Rows(parts) => parts.iter().map(|(_, rows)| rows.as_bytes().len()).sum(),
-            Content::Text { text, .. } => text.len(),
+            Content::Text { inflated_bytes, .. } => *inflated_bytes,
         }
     }
 }
@@ -104,9 +104,20 @@ impl Streams {
         })
     }
 
-    /// Waits until a batch of about `bytes` may be sent.
-    pub async fn turn(&self, stream: StreamId, database: DatabaseId, bytes: usize, is_backlog: bool) -> Turn {
-        self.0.links.window(stream).turn(database, bytes, is_backlog).await
+    /// Waits until a batch may be sent to a stream's writer.
+    pub async fn turn(
+        &self,
+        catalog: &Catalog,
+        stream: &Stream,
+        batch: &Batch<'_>,
+        is_backlog: bool,
+    ) -> Turn {
+        self.0.credit(catalog, stream).turn(batch.database, batch.bytes(), is_backlog).await
+    }
+
+    /// The same for a query that is referred to it.
+    pub async fn turn_to_ask(&self, catalog: &Catalog, stream: &Stream, database: DatabaseId) -> Turn {
+        self.0.credit(catalog, stream).wait_in_line(database, 0, false).await
     }
 
     /// Sends a batch to the generation that is open in `catalog`, until it has a verdict. Also returns a catalog
@@ -119,7 +130,7 @@ impl Streams {
         catalog: &Catalog,
         stream: StreamId,
         batch: Batch<'_>,
-        sender: Sender,
+        mut sender: Sender,
     ) -> (Verdict, Sequence) {
         let node = &self.0;
         let Some(first) = catalog.stream(stream) else {
@@ -143,7 +154,7 @@ impl Streams {
         };
         let (parts, text, remarked) = match batch.content {
             Content::Rows(parts) => (pack(catalog, parts), None, None),
-            Content::Text { text, remark } => (Vec::new(), Some(text), Some(remark)),
+            Content::Text { text, remark, .. } => (Vec::new(), Some(text), Some(remark)),
         };
         let own = parts.iter().filter(|_| first.writer() == node.me).map(|(_, rows)| rows.clone());
         let _wait =
@@ -177,7 +188,10 @@ impl Streams {
                 (None, append, None) => Ask::Append(append),
             };
             let request = Request { stream, generation, sequence: catalog.sequence(), ask };
-            let mut reply = node.call(catalog, now, bytes_of(&request, payload)).await;
+            let (caller, request) = (node.clone(), bytes_of(&request, payload));
+            let (writer, open) = (address(catalog, now.writer()), (stream, now.current().number));
+            let mut reply =
+                sender.turn.carry(async move { caller.call_at(writer?, open, request).await }).await;
             if let (Ok(whole), Some(remarked)) = (&reply, remarked)
                 && let Ok(Reply::Remarked { remark, judged }) = Reply::decode(whole)
             {

@@ -5,7 +5,7 @@
 //! in the `window`, and only then is it inflated and parsed. So a write that is refused has cost one copy, and one
 //! that is let in is saved long before its client gives up.
 //! The window stands for this node's cores (`lag`). A database whose homes are slow is held to what they save (`lane`), and
-//! each home has a window of its own (`windlass_stream::Window`). Old rows (`age`) get what live ones leave.
+//! each home gives its own credit (`windlass_stream::Turn`). Old rows (`age`) get what live ones leave.
 //! `journal/admission.md` and `journal/a-window-for-each-home.md` have the measurements.
 
 mod age;

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use windlass_base::DatabaseId;
-use windlass_stream::Sign;
+use windlass_stream::{Credit, Sign};
 
 use super::*;
 
@@ -21,10 +21,10 @@ struct Cluster {
     rate: usize,
     latency: Duration,
     free_at: Mutex<Instant>,
-    way: windlass_stream::Window,
+    way: Credit,
     /// A second home, for the databases whose names begin with `slow`. Its link is its limit, so it knows of no queue.
-    slow_free_at: Mutex<Instant>,
-    slow_way: windlass_stream::Window,
+    slow_free_at: Arc<Mutex<Instant>>,
+    slow_way: Credit,
     /// Every write but those of `small` takes longer, by a random time in this range.
     detour: Range<Duration>,
     /// What the node's one core does for each request, and for each megabyte that is let in.
@@ -39,8 +39,15 @@ type Answer = (Duration, Duration, Option<Error>);
 impl Cluster {
     fn new(rate: usize, latency: Duration) -> Self {
         let admission = Admission::new(&Env::seeded(0), 256 << 20, Slots::with_limits(1, MEGABYTE));
-        let (way, slow_way, detour, work, jobs, has_jobs) = Default::default();
-        let [free_at, slow_free_at] = [Instant::now(); 2].map(Mutex::new);
+        let (detour, work, jobs, has_jobs) = Default::default();
+        let (free_at, slow_free_at) = (Mutex::new(Instant::now()), Arc::new(Mutex::new(Instant::now())));
+        let (env, link) = (&admission.env, slow_free_at.clone());
+        let way = Credit::new(env, 1, Box::new(|| async { true }.boxed()));
+        let slow_way = Credit::new(
+            env,
+            1,
+            Box::new(move || tokio::time::sleep_until(*link.lock()).map(|()| true).boxed()),
+        );
         Self { admission, rate, latency, free_at, way, slow_free_at, slow_way, detour, work, jobs, has_jobs }
     }
 
@@ -85,7 +92,7 @@ impl Cluster {
         }
         let is_slow = database.starts_with("slow");
         let (way, free_at, rate) = match is_slow {
-            true => (&self.slow_way, &self.slow_free_at, SLOW_RATE),
+            true => (&self.slow_way, &*self.slow_free_at, SLOW_RATE),
             false => (&self.way, &self.free_at, self.rate),
         };
         let id = DatabaseId(database.bytes().fold(0, |id, byte| id % 1_000_003 * 256 + u32::from(byte)));

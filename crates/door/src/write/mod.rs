@@ -119,9 +119,6 @@ impl Door {
         let Write { options, has_influx1_escapes, may_be_empty, arrived, .. } = write;
         tab.check()?;
         let mut ticket = self.admission.enter(target.name(), sender.can_wait()).await?;
-        if self.node.session().is_some_and(|session| !session.receiver.has_credit(target.name())) {
-            return Err(ticket.shed());
-        }
         // A write has one time limit. All but the time that its body takes to arrive counts against it.
         let waited = arrived.elapsed();
         let receive = async |share: &_| sender.receive(&self.bodies, share).await;

@@ -62,7 +62,6 @@ async fn in_turn(
 ) -> Result<Resolved, Cause> {
     let bytes = Some(text_bytes(text.body, text.is_gzipped)).filter(|&it| it <= MAX_TEXT_BYTES);
     let bytes = bytes.ok_or(Cause::Stale)?;
-    let _grant = shared.credit.grant(database, bytes, shared.env.cores()).await.ok_or(Cause::Overloaded)?;
     let _aside = if bytes >= LARGE_BYTES { Some(step_aside().await) } else { None };
     parse(shared, database, referrer, text, progress).await.ok_or(Cause::Stale)
 }

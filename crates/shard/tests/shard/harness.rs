@@ -306,7 +306,9 @@ impl Cluster {
         let (shards, Batch { id, rows, shard, catalog }) = (self.client.shards.clone(), batch.clone());
         self.env.spawn(async move {
             let (stream, database) = (catalog.route(&shard).unwrap().stream, shard.database);
-            let turn = shards.streams().turn(stream, database, 0, false).await;
+            let content = windlass_stream::Content::Rows(vec![(shard.range, &rows)]);
+            let batch = windlass_stream::Batch { database, content };
+            let turn = shards.streams().turn(&catalog, catalog.stream(stream).unwrap(), &batch, false).await;
             let sender = windlass_stream::Sender {
                 turn,
                 id,
@@ -315,12 +317,7 @@ impl Cluster {
                 premise: None,
                 author: Default::default(),
             };
-            let content = windlass_stream::Content::Rows(vec![(shard.range, &rows)]);
-            shards
-                .streams()
-                .append(&catalog, stream, windlass_stream::Batch { database, content }, sender)
-                .await
-                .0
+            shards.streams().append(&catalog, stream, batch, sender).await.0
         })
     }
 

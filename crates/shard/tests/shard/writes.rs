@@ -138,9 +138,10 @@ async fn a_text_is_not_parsed_if_the_one_behind_it_shows_that_it_was_given_up() 
     let (catalog, streams) = (cluster.client.log.current(), cluster.client.shards.streams());
     let (stream, database) = (catalog.route(&cluster.shard(table)).unwrap().stream, table.database);
     let send = async |id, text: &str| {
-        let (turn, id) = (streams.turn(stream, database, 0, false).await, windlass_batch::BatchId(id));
         let (waited, premise, author, remark) = Default::default();
-        let batch = Batch { database, content: Content::Text { text: text.as_bytes(), remark: &remark } };
+        let content = Content::Text { text: text.as_bytes(), inflated_bytes: text.len(), remark: &remark };
+        let (batch, id) = (Batch { database, content }, windlass_batch::BatchId(id));
+        let turn = streams.turn(&catalog, catalog.stream(stream).unwrap(), &batch, false).await;
         streams
             .append(&catalog, stream, batch, Sender { turn, id, low_water: id, waited, premise, author })
             .await
