@@ -8,6 +8,8 @@ use std::cmp::Ordering;
 
 use windlass_base::ColumnKind;
 
+use crate::PerRow;
+
 /// Some rows of a result.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Frame {
@@ -22,9 +24,9 @@ pub struct Frame {
 pub struct Vector {
     pub kind: ColumnKind,
     /// One for each row; 0 where the row is NULL.
-    pub words: Vec<u64>,
+    pub words: PerRow<u64>,
     /// One for each row; false where it is NULL.
-    pub valid: Vec<bool>,
+    pub valid: PerRow<bool>,
     /// What the words of a tag or string column point at. May hold repeats and unused entries.
     pub texts: Texts,
 }
@@ -132,14 +134,16 @@ impl Frame {
     pub fn append(&mut self, other: &Self) {
         self.time.extend_from_slice(&other.time);
         for (vector, source) in self.vectors.iter_mut().zip(&other.vectors) {
-            let (Texts { ends, data }, words) = (&mut vector.texts, source.words.iter().zip(&source.valid));
+            let (Texts { ends, data }, words) =
+                (&mut vector.texts, source.words.iter().zip(source.valid.iter()));
             match ends.len() as u64 {
-                0 => vector.words.extend_from_slice(&source.words),
-                before => {
-                    vector.words.extend(words.map(|(word, &valid)| if valid { word + before } else { 0 }))
-                }
+                0 => vector.words.as_vec().extend_from_slice(&source.words),
+                before => vector
+                    .words
+                    .as_vec()
+                    .extend(words.map(|(word, &valid)| if valid { word + before } else { 0 })),
             }
-            vector.valid.extend_from_slice(&source.valid);
+            vector.valid.as_vec().extend_from_slice(&source.valid);
             ends.extend(source.texts.ends.iter().map(|end| data.len() + end));
             data.push_str(&source.texts.data);
         }
@@ -155,8 +159,9 @@ impl Frame {
 }
 
 impl Vector {
+    #[inline]
     pub fn new(kind: ColumnKind) -> Self {
-        Self { kind, words: Vec::new(), valid: Vec::new(), texts: Texts::default() }
+        Self { kind, words: PerRow::default(), valid: PerRow::default(), texts: Texts::default() }
     }
 
     /// Whether the words are indexes into `texts`.

@@ -356,7 +356,7 @@ impl Groups {
             if let Aggregate::Moments(..) = states.aggregate {
                 vectors.extend((0..Moments::PARTS).map(|part| Vector {
                     words: states.moments.iter().map(|moments| moments.parts()[part].to_bits()).collect(),
-                    valid: vec![true; states.moments.len()],
+                    valid: states.moments.iter().map(|_| true).collect(),
                     ..Vector::new(ColumnKind::Float)
                 }));
                 continue;

@@ -22,6 +22,7 @@ pub mod letters;
 mod merge;
 mod moments;
 mod numbering;
+mod per_row;
 mod piece;
 mod request;
 mod rollup;
@@ -39,6 +40,7 @@ pub use groups::{Groups, Slot, TagGroup};
 pub use merge::Merger;
 pub use moments::Moments;
 pub use numbering::{Key, Numbering};
+pub use per_row::PerRow;
 pub use piece::{Measure, Piece, Point, Rule, between, seconds};
 pub use request::{
     Aggregate, Column, Function, Output, Scan, ScanInvalid, SortKey, TimeBucket, TimeRange, Top,

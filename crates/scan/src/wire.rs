@@ -6,8 +6,8 @@ use windlass_batch::PlaceBy;
 
 use crate::{
     Aggregate, Column, Comparison, Formula, Frame, Function, Literal, MAX_PREDICATE_DEPTH, Measure,
-    Operation, Output, Predicate, Rule, Scan, SortKey, Step, Stripe, Test, Texts, TimeBucket, TimeRange, Top,
-    Vector,
+    Operation, Output, PerRow, Predicate, Rule, Scan, SortKey, Step, Stripe, Test, Texts, TimeBucket,
+    TimeRange, Top, Vector,
 };
 
 type Result<T> = std::result::Result<T, DecodeError>;
@@ -38,6 +38,8 @@ const WITH_FORMULAS: u8 = 3;
 const OF_ROLLUP: u8 = 16;
 /// Likewise, before a stripe and then any rollup.
 const OF_STRIPE: u8 = 17;
+/// Its kind, whether it has NULLs, and the width of its words.
+const VECTOR_HEAD_BYTES: usize = 3;
 
 impl Scan {
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -321,7 +323,7 @@ fn aggregate(reader: &mut Reader<'_>) -> Result<Aggregate> {
 
 impl Frame {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.reserve(self.bytes());
+        out.reserve(self.bytes() + self.vectors.len() * VECTOR_HEAD_BYTES);
         out.put_count(self.len());
         put_each(out, &self.time, i64::to_le_bytes);
         out.put_list(&self.vectors, put_vector);
@@ -336,6 +338,9 @@ impl Frame {
 }
 
 fn put_each<T: Copy, const N: usize>(out: &mut Vec<u8>, values: &[T], bytes: impl Fn(T) -> [u8; N]) {
+    if let [value] = *values {
+        return out.extend_from_slice(&bytes(value));
+    }
     // A block is made in the cache, which lets the compiler copy many at once and writes `out` only once.
     let mut block = [[0; N]; 256];
     for values in values.chunks(block.len()) {
@@ -373,7 +378,7 @@ fn put_vector(out: &mut Vec<u8>, vector: &Vector) {
 }
 
 fn vector(reader: &mut Reader<'_>, rows: usize) -> Result<Vector> {
-    fn widen<const N: usize>(reader: &mut Reader<'_>, rows: usize) -> Result<Vec<u64>> {
+    fn widen<const N: usize>(reader: &mut Reader<'_>, rows: usize) -> Result<PerRow<u64>> {
         let word =
             |bytes: &[u8; N]| u64::from_le_bytes(std::array::from_fn(|i| if i < N { bytes[i] } else { 0 }));
         Ok(reader.raw(rows * N)?.as_chunks().0.iter().map(word).collect())
@@ -391,7 +396,7 @@ fn vector(reader: &mut Reader<'_>, rows: usize) -> Result<Vector> {
     };
     let valid = match bitmap {
         Some(bitmap) => (0..rows).map(|row| bitmap[row / 8] >> (row % 8) & 1 != 0).collect(),
-        None => vec![true; rows],
+        None => std::iter::repeat_n(true, rows).collect(),
     };
     let mut vector = Vector { kind, words, valid, texts: Texts::default() };
     if vector.is_text() {
@@ -408,7 +413,7 @@ fn vector(reader: &mut Reader<'_>, rows: usize) -> Result<Vector> {
             _ => vector
                 .words
                 .iter()
-                .zip(&vector.valid)
+                .zip(vector.valid.iter())
                 .map(is_past)
                 .fold(false, |so_far, is_past| so_far | is_past),
         };

@@ -59,6 +59,12 @@ impl Cells {
         (self.scale, self.used_text_bytes) = (None, 0);
     }
 
+    #[inline]
+    pub fn swap_buffers(&mut self, other: &mut Self) {
+        std::mem::swap(&mut self.rows, &mut other.rows);
+        std::mem::swap(&mut self.words, &mut other.words);
+    }
+
     /// Brings the words from position `start` on, which are mantissas if they have a `scale`, into one
     /// form with those before.
     #[inline]
@@ -96,17 +102,10 @@ impl Cells {
         let mut kept = start;
         for index in start..self.words.len() {
             let (row, cell) = (self.rows[index], cell(self.words[index]));
-            // A value of another kind is left out: the catalog never grants that.
-            let word = match (cell.decode(tail(row)), self.kind) {
-                (Some(Value::Decimal { mantissa, scale }), ColumnKind::Float) => {
-                    Value::decimal_to_f64(mantissa, scale).to_bits()
-                }
-                (Some(Value::Float(float)), ColumnKind::Float) => float.to_bits(),
-                (Some(Value::Integer(integer)), ColumnKind::Integer) => integer as u64,
-                (Some(Value::Unsigned(unsigned)), ColumnKind::Unsigned) => unsigned,
-                (Some(Value::Boolean(boolean)), ColumnKind::Boolean) => boolean.into(),
-                (Some(Value::String(text)), ColumnKind::String) => self.texts.push(text),
-                _ => continue,
+            let word = match datum_of(cell, tail(row), self.kind) {
+                Datum::Word(word) => word,
+                Datum::Text(text) => self.texts.push(text),
+                Datum::Null => continue,
             };
             (self.rows[kept], self.words[kept]) = (row, word);
             kept += 1;
@@ -197,6 +196,22 @@ impl Cells {
         }
         kept
     }
+}
+
+/// A value of another kind is left out: the catalog never grants that.
+#[inline(always)]
+pub fn datum_of(cell: Cell, tail: &[u8], kind: ColumnKind) -> Datum<'_> {
+    Datum::Word(match (cell.decode(tail), kind) {
+        (Some(Value::Decimal { mantissa, scale }), ColumnKind::Float) => {
+            Value::decimal_to_f64(mantissa, scale).to_bits()
+        }
+        (Some(Value::Float(float)), ColumnKind::Float) => float.to_bits(),
+        (Some(Value::Integer(integer)), ColumnKind::Integer) => integer as u64,
+        (Some(Value::Unsigned(unsigned)), ColumnKind::Unsigned) => unsigned,
+        (Some(Value::Boolean(boolean)), ColumnKind::Boolean) => boolean.into(),
+        (Some(Value::String(text)), ColumnKind::String) => return Datum::Text(text),
+        _ => return Datum::Null,
+    })
 }
 
 /// Every field of some rows of one series. Reused from one series to the next.

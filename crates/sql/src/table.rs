@@ -40,7 +40,8 @@ pub fn data_type(kind: ColumnKind) -> DataType {
 pub(crate) fn all_columns(table: &TableSchema) -> Vec<(&str, Option<windlass_scan::Column>)> {
     let columns = table.columns().map(|c| (c.name, Some(windlass_scan::Column { id: c.id, kind: c.kind })));
     let mut columns: Vec<_> = columns.chain([(TIME, None)]).collect();
-    columns.sort_unstable_by_key(|(name, _)| *name);
+    // Most senders list their fields by name, and this sort makes use of such runs.
+    columns.sort_by_key(|(name, _)| *name);
     columns
 }
 

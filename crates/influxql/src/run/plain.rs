@@ -342,7 +342,7 @@ impl Run<'_> {
                 frame
                     .time
                     .iter()
-                    .zip(&frame.vectors[0].words)
+                    .zip(frame.vectors[0].words.iter())
                     .for_each(|(time, rows)| *counts.entry(*time).or_default() += rows);
                 Ok(())
             });

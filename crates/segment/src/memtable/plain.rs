@@ -110,6 +110,16 @@ impl<'a> Plain<'a> {
         Cell::from_bytes(self.part(row, HEAD_BYTES + position * CELL_BYTES))
     }
 
+    #[inline]
+    pub fn cell_and_tail(self, row: usize, position: usize) -> (Cell, &'a [u8]) {
+        (self.cell(row, position), self.tail(row))
+    }
+
+    #[inline(always)]
+    fn tail(self, row: usize) -> &'a [u8] {
+        &self.bytes[row * self.shape.row_bytes() + self.shape.tail_start()..]
+    }
+
     /// How many rows came in the first `batches` batches of the memtable.
     #[inline]
     pub fn rows_within(self, batches: u32) -> usize {
@@ -140,7 +150,7 @@ impl<'a> Plain<'a> {
     pub fn first_numbers(self) -> Option<impl Iterator<Item = (ColumnId, Value<'a>)>> {
         let cells =
             self.shape.ids().enumerate().map(move |(position, id)| (ColumnId(id), self.cell(0, position)));
-        let tail = &self.bytes[self.shape.tail_start()..];
+        let tail = self.tail(0);
         let has_string =
             self.tail_bytes() > 0 && cells.clone().any(|it| it.1.kind() == Some(ColumnKind::String));
         (!has_string).then(|| cells.filter_map(move |(column, cell)| Some((column, cell.decode(tail)?))))
@@ -160,7 +170,6 @@ impl<'a> Plain<'a> {
         if !is_alike {
             cells.remove_zeros(start);
         }
-        let tail = |row| &self.bytes[row as usize * self.shape.row_bytes() + self.shape.tail_start()..];
-        cells.open(start, is_alike.then_some(first), tail);
+        cells.open(start, is_alike.then_some(first), |row| self.tail(row as usize));
     }
 }

@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use windlass_base::{ColumnId, ColumnKind, DecodeError, Epoch};
 use windlass_batch::Value;
-use windlass_scan::TimeRange;
+use windlass_scan::{Column, Datum, TimeRange};
 
 use super::Snapshot;
 use super::block::Block;
 use super::plain::Plain;
 use crate::Erasures;
-use crate::cells::Cells;
+use crate::cells::{Cells, datum_of};
 use crate::erase::Holes;
 use crate::format::TEXT_BYTES_PER_ROW;
 use crate::rewrite::{Columns, Placer};
@@ -103,6 +103,17 @@ impl<'a> BlockView<'a> {
         if let Some(position) = position {
             self.decode_at(position, wanted, cells);
         }
+    }
+
+    /// A column's value in one row, if that takes no walk back from a later row.
+    #[inline]
+    pub fn number_at_hand(&self, column: Column, row: usize) -> Option<Datum<'a>> {
+        let cell = match self.body {
+            Body::Stepped(block) if !block.ends_with(row) => return None,
+            Body::Stepped(block) => block.position_of(column.id).and_then(|at| block.last_cell(at)),
+            Body::Plain(plain, _) => plain.position_of(column.id).map(|at| plain.cell_and_tail(row, at)),
+        };
+        Some(cell.map_or(Datum::Null, |(cell, tail)| datum_of(cell, tail, column.kind)))
     }
 
     #[inline(always)]

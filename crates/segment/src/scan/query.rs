@@ -1,6 +1,6 @@
 //! A scan, prepared for running.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use windlass_base::{ColumnId, HashMap, TableId};
 use windlass_batch::Places;
@@ -28,11 +28,12 @@ pub struct Query {
     pub formulas: Vec<Formula>,
     /// The most values that one slice may put in a frame of rows, unless that is a single row.
     pub frame_values: usize,
-    /// Every column that is read, once.
+    /// Every column that is read. One comes twice only if the output names it twice.
     pub columns: Vec<Column>,
     /// For each of the output's columns or aggregates, the position in `columns` of what it reads last.
     pub inputs: Vec<Option<usize>>,
-    positions: HashMap<(ColumnId, u8), usize>,
+    /// Made when it is first needed, which for plain rows is never.
+    positions: OnceLock<HashMap<(ColumnId, u8), usize>>,
 }
 
 impl Query {
@@ -40,23 +41,20 @@ impl Query {
         let Scan { table, mut filters, output, formulas, .. } = scan;
         let tags = TagFilter::extract(&mut filters);
         filters.iter_mut().for_each(Predicate::sort_lists);
-        let most = if let Output::Rows(shown) | Output::Top(Top { columns: shown, .. }) = &output {
-            shown.len()
-        } else {
-            0
+        let mut columns = match &output {
+            Output::Rows(shown) | Output::Top(Top { columns: shown, .. }) => shown.clone(),
+            Output::Aggregate { .. } => Vec::new(),
         };
-        let mut columns = Vec::with_capacity(most);
-        let mut positions = HashMap::with_capacity_and_hasher(most, Default::default());
+        let (shown, mut positions) = (columns.len(), None);
         let mut position = |column: Column| {
+            let positions = positions.get_or_insert_with(|| positions_of(&columns));
             *positions.entry((column.id, column.kind.code())).or_insert_with(|| {
                 columns.push(column);
                 columns.len() - 1
             })
         };
         let inputs = match &output {
-            Output::Rows(columns) | Output::Top(Top { columns, .. }) => {
-                columns.iter().map(|&c| Some(position(c))).collect()
-            }
+            Output::Rows(_) | Output::Top(_) => (0..shown).map(Some).collect(),
             Output::Aggregate { aggregates, .. } => {
                 aggregates.iter().map(|aggregate| aggregate.inputs().map(&mut position).last()).collect()
             }
@@ -77,7 +75,7 @@ impl Query {
             frame_values,
             columns,
             inputs,
-            positions,
+            positions: positions.map_or_else(OnceLock::new, OnceLock::from),
         }
     }
 
@@ -115,6 +113,10 @@ impl Query {
 
     /// The position in `columns` of one that is read.
     pub fn position(&self, column: Column) -> usize {
-        self.positions[&(column.id, column.kind.code())]
+        self.positions.get_or_init(|| positions_of(&self.columns))[&(column.id, column.kind.code())]
     }
+}
+
+fn positions_of(columns: &[Column]) -> HashMap<(ColumnId, u8), usize> {
+    columns.iter().zip(0..).map(|(column, position)| ((column.id, column.kind.code()), position)).collect()
 }

@@ -29,8 +29,8 @@ impl RowsSink {
             if query.filters.is_empty() { sink.max_rows.min(cost / query.columns.len().max(1)) } else { 0 };
         sink.frame.time.reserve(rows);
         for vector in &mut sink.frame.vectors {
-            vector.words.reserve(rows);
-            vector.valid.reserve(rows);
+            vector.words.as_vec().reserve(rows);
+            vector.valid.as_vec().reserve(rows);
         }
         sink
     }
@@ -47,12 +47,17 @@ impl Sink for RowsSink {
             view.retain(&(0..view.times().len()).map(|row| row < room).collect::<Vec<_>>());
         }
         self.frame.time.extend_from_slice(view.times());
-        for (vector, &column) in self.frame.vectors.iter_mut().zip(view.query.inputs.iter().flatten()) {
+        let mut vectors = self.frame.vectors.iter_mut().zip(view.query.inputs.iter().flatten());
+        if view.times().len() == 1 {
+            return vectors
+                .try_for_each(|(vector, &column)| view.only_value(column).map(|it| vector.push(it)));
+        }
+        for (vector, &column) in vectors {
             if vector.kind == ColumnKind::Tag {
                 let value = tag(view.key, view.query.columns[column].id);
                 let word = if let Datum::Text(text) = value { vector.texts.push(text) } else { 0 };
-                vector.words.resize(self.frame.time.len(), word);
-                vector.valid.resize(self.frame.time.len(), value != Datum::Null);
+                vector.words.as_vec().resize(self.frame.time.len(), word);
+                vector.valid.as_vec().resize(self.frame.time.len(), value != Datum::Null);
                 continue;
             }
             view.load(column)?;
@@ -71,23 +76,23 @@ impl Sink for RowsSink {
 }
 
 fn append(vector: &mut Vector, cells: &Cells, rows: usize) {
-    let start = vector.words.len();
-    vector.valid.resize(start + rows, cells.rows.len() == rows);
+    let (start, words, valid) = (vector.words.len(), vector.words.as_vec(), vector.valid.as_vec());
+    valid.resize(start + rows, cells.rows.len() == rows);
     if cells.rows.len() == rows {
-        vector.words.extend_from_slice(&cells.words);
+        words.extend_from_slice(&cells.words);
     } else {
-        vector.words.resize(start + rows, 0);
+        words.resize(start + rows, 0);
         for (&row, &word) in cells.rows.iter().zip(&cells.words) {
-            (vector.words[start + row as usize], vector.valid[start + row as usize]) = (word, true);
+            (words[start + row as usize], valid[start + row as usize]) = (word, true);
         }
     }
     if cells.is_text() && cells.texts.len() == 1 && cells.rows.len() == rows {
-        vector.words[start..].fill(vector.texts.push(cells.texts.get(0)));
+        words[start..].fill(vector.texts.push(cells.texts.get(0)));
     } else if cells.is_text() {
         // Only the strings that are still in use are copied, each once.
         let mut copies = vec![None; cells.texts.len()];
         for &row in &cells.rows {
-            let word = &mut vector.words[start + row as usize];
+            let word = &mut words[start + row as usize];
             *word = *copies[*word as usize].get_or_insert_with(|| vector.texts.push(cells.texts.get(*word)));
         }
     }

@@ -53,6 +53,7 @@ pub struct View<'a> {
     kept_rows: Vec<u32>,
     columns: Vec<Cells>,
     loaded: Vec<bool>,
+    spare: Cells,
     /// Scratch space for formulas and filters. A short series would spend much of its time on allocating it.
     stack: Vec<f64>,
     new_rows: Vec<u32>,
@@ -77,6 +78,7 @@ impl<'a> View<'a> {
             kept_rows: Vec::new(),
             columns: query.columns.iter().map(|column| Cells::new(column.kind)).collect(),
             loaded: vec![false; query.columns.len()],
+            spare: Cells::new(ColumnKind::Float),
             stack: Vec::new(),
             new_rows: Vec::new(),
             passing: Vec::new(),
@@ -167,6 +169,35 @@ impl<'a> View<'a> {
     #[inline]
     pub fn load(&mut self, column: usize) -> Result<(), DecodeError> {
         if std::mem::replace(&mut self.loaded[column], true) { Ok(()) } else { self.decode(column) }
+    }
+
+    /// A column's value, when one row is in view.
+    #[inline]
+    pub fn only_value(&mut self, column: usize) -> Result<Datum<'_>, DecodeError> {
+        let wanted = self.query.columns[column];
+        if wanted.kind == ColumnKind::Tag {
+            return Ok(tag(self.key, wanted.id));
+        }
+        // Strings count towards the limit on a row's text, and so must be loaded.
+        let is_stored_number = wanted.kind != ColumnKind::String && wanted.formula().is_none();
+        if let [Place::Memory(block)] = self.places[..]
+            && is_stored_number
+            && !self.query.erasures.is_dropped(wanted.id)
+            && let inside = self.timeline.inside(0)
+            && inside.len() == 1
+            && let Some(value) = self.blocks[block as usize].number_at_hand(wanted, inside.start as usize)
+        {
+            return Ok(value);
+        }
+        if !is_stored_number || self.loaded[column] {
+            self.load(column)?;
+            return Ok(self.columns[column].at_row(0));
+        }
+        // One pair of buffers serves all the columns of a wide row.
+        self.columns[column].swap_buffers(&mut self.spare);
+        let word = self.decode(column).map(|()| self.columns[column].words.first().copied());
+        self.columns[column].swap_buffers(&mut self.spare);
+        Ok(word?.map_or(Datum::Null, Datum::Word))
     }
 
     fn compute(&mut self, column: usize, formula: &Formula) -> Result<(), DecodeError> {

@@ -200,7 +200,7 @@ async fn the_last_value_of_each_device_reads_no_old_page() {
         ..Scan::rows(TABLE, Vec::new())
     };
     let first = shard.scan(&scan).await.unwrap();
-    assert_eq!(first.vectors[2].words, [659 * SECOND as u64; 100]);
+    assert_eq!(*first.vectors[2].words, [659 * SECOND as u64; 100]);
     shard.segments[0].reader = Arc::new(Gone);
     assert_eq!(shard.scan(&scan).await, Ok(first));
 }
@@ -267,7 +267,7 @@ async fn a_row_of_more_text_than_a_merge_decodes_at_once_is_merged_whole() {
         let text = page(field, (field == 2).into());
         assert!([0, 1, 2].map(|row| vector.get(row)) == [Datum::Null, Datum::Text(&text), Datum::Null]);
     }
-    assert_eq!(rows.vectors[TEXT_FIELDS as usize].valid, [true, false, true]);
+    assert_eq!(*rows.vectors[TEXT_FIELDS as usize].valid, [true, false, true]);
     assert_eq!(shard.segments.iter().map(|it| it.summary.points).sum::<u64>(), u64::from(TEXT_FIELDS) + 2);
 }
 

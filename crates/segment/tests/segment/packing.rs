@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use windlass_base::{ColumnId, ColumnKind, Sequence, TableId};
 use windlass_batch::{Form, Packed, Rows, RowsBuilder, SeriesKey, Value};
-use windlass_scan::{Column, Literal, Predicate, Scan, Test, TimeRange};
+use windlass_scan::{Column, Literal, Output, Predicate, Scan, SortKey, Test, TimeRange, Top};
 use windlass_segment::{Sizes, WriteOrder};
 
 use crate::model::Model;
@@ -87,6 +87,34 @@ async fn steps_of_any_size_in_any_order_are_read_back() {
         model.check(&all, &shard.scan(&all).await.unwrap());
         shard.flush().await;
         model.check(&all, &shard.scan(&all).await.unwrap());
+    }
+}
+
+/// A lone row is read without a walk if it is the last of its block, and has neither a rival nor a later row in view.
+#[tokio::test]
+async fn a_lone_row_is_read_back_whether_or_not_it_is_the_newest() {
+    for seed in crate::seeds(60) {
+        let (mut device, mut shard, mut model) = (Device::new(seed), Shard::new(seed), Model::default());
+        let column = |field: usize| Column { id: ColumnId(field as u32), kind: KINDS[field % KINDS.len()] };
+        // One that no row has, and one for the second time.
+        let columns: Vec<_> = (0..=device.levels.len()).chain([0]).map(column).collect();
+        let all = Scan::rows(TABLE, columns.clone());
+        let top = |key| Output::Top(Top { columns: columns.clone(), key, descending: true, limit: 1 });
+        let [latest, highest] = [SortKey::Time, SortKey::Column { index: 0, nulls_first: false }]
+            .map(|key| Scan { output: top(key), ..all.clone() });
+        for round in 0..40 {
+            let (pinned, before, rows) = (shard.snapshots(), model.clone(), device.rows(1));
+            model.write(&rows);
+            shard.write(rows);
+            before.check(&latest, &shard.scan_at(&latest, pinned).await.unwrap());
+            let any = Scan { time: TimeRange::at(device.rng.random_range(0..=device.time)), ..all.clone() };
+            for scan in [&latest, &highest, &any] {
+                model.check(scan, &shard.scan(scan).await.unwrap());
+            }
+            if round == 35 {
+                shard.flush().await;
+            }
+        }
     }
 }
 

@@ -61,19 +61,26 @@ impl Direct {
         }
         let (mut out, mut clock, is_array) =
             (Vec::with_capacity(bytes), Clock::default(), format == Format::Json);
+        let names_are_plain = is_plain(&self.names.data);
         out.extend(is_array.then_some(b'['));
         for (index, &(frame, row)) in
             rows.iter().skip(self.skip).take(self.limit.unwrap_or(usize::MAX)).enumerate()
         {
             out.extend((is_array && index > 0).then_some(b','));
-            self.write_row(frame, row, &mut clock, &mut out);
+            self.write_row((frame, row), names_are_plain, &mut clock, &mut out);
             out.extend((!is_array).then_some(b'\n'));
         }
         out.extend(is_array.then_some(b']'));
         Ok(out.into())
     }
 
-    fn write_row(&self, frame: &Frame, row: usize, clock: &mut Clock, out: &mut Vec<u8>) {
+    fn write_row(
+        &self,
+        (frame, row): (&Frame, usize),
+        names_are_plain: bool,
+        clock: &mut Clock,
+        out: &mut Vec<u8>,
+    ) {
         out.push(b'{');
         let start = out.len();
         for (name, &pick) in self.names.iter().zip(&self.fetch.picks) {
@@ -90,14 +97,22 @@ impl Direct {
             if value == Datum::Null {
                 continue;
             }
-            out.extend((out.len() > start).then_some(b','));
-            write_text(name, out);
-            out.push(b':');
+            if out.len() > start {
+                out.push(b',');
+            }
+            if names_are_plain {
+                out.push(b'"');
+                out.extend_from_slice(name.as_bytes());
+                out.extend_from_slice(b"\":");
+            } else {
+                write_text(name, out);
+                out.push(b':');
+            }
             match (kind, value) {
                 _ if pick == Pick::Time => clock.write_quoted(frame.time[row], out),
                 (_, Datum::Text(text)) => write_text(text, out),
                 (ColumnKind::Float, Datum::Word(word)) if f64::from_bits(word).is_finite() => {
-                    write_number(f64::from_bits(word), out)
+                    write_float(f64::from_bits(word), out)
                 }
                 (ColumnKind::Integer, Datum::Word(word)) => write_number(word as i64, out),
                 (ColumnKind::Unsigned, Datum::Word(word)) => write_number(word, out),
@@ -114,11 +129,51 @@ fn float(value: f64) -> (ColumnKind, Datum<'static>) {
     (ColumnKind::Float, Datum::Word(value.to_bits()))
 }
 
+/// Whether JSON escapes nothing in it.
+fn is_plain(text: &str) -> bool {
+    text.bytes().fold(true, |so_far, byte| so_far & (byte >= b' ') & (byte != b'"') & (byte != b'\\'))
+}
+
 fn write_text(text: &str, out: &mut Vec<u8>) {
     serde_json::to_writer(out, text).expect("a vector takes any text");
+}
+
+/// Most readings have at most three decimals, and need no search for their shortest digits.
+fn write_float(value: f64, out: &mut Vec<u8>) {
+    let thousandths = (value.abs() * 1e3 + 0.5) as i64;
+    // No two numbers of up to 15 digits are the same float, so digits that give it back are the shortest. Above this
+    // range the library writes an exponent.
+    if !(1..1_000_000_000_000).contains(&thousandths) || thousandths as f64 / 1e3 != value.abs() {
+        return write_number(value, out);
+    }
+    if value < 0.0 {
+        out.push(b'-');
+    }
+    write_number((thousandths / 1000) as u32, out);
+    let [tenths, hundredths, last] = [100, 10, 1].map(|unit| (thousandths % 1000 / unit % 10) as u8);
+    out.extend_from_slice(&[b'.', b'0' + tenths, b'0' + hundredths, b'0' + last]);
+    out.truncate(out.len() - usize::from(last == 0) - usize::from(hundredths | last == 0));
 }
 
 /// With the library that Arrow uses, so that the digits are the same.
 fn write_number(number: impl lexical_core::ToLexical, out: &mut Vec<u8>) {
     out.extend_from_slice(lexical_core::write(number, &mut [0; lexical_core::BUFFER_SIZE]));
+}
+
+#[test]
+fn floats_and_plain_names_are_written_as_by_the_libraries() {
+    let near_powers = (0..18).flat_map(|power| (-1100..1100).map(move |step| 10i64.pow(power) + step));
+    let scattered = (0..20_000i64).map(|seed| seed.wrapping_mul(0x1e37_79b9_7f4a_7c15) >> (seed % 64));
+    for digits in near_powers.chain(scattered) {
+        let decimals = [1.0, 1e1, 1e2, 1e3, 1e4, 1e9].map(|power| digits as f64 / power);
+        for value in decimals.into_iter().flat_map(|it| [it, -it, it.next_up(), it.next_down()]) {
+            let (mut ours, mut theirs) = (Vec::new(), Vec::new());
+            write_float(value, &mut ours);
+            write_number(value, &mut theirs);
+            assert_eq!(ours, theirs, "{value:?}");
+        }
+    }
+    for text in ('\0'..'\u{2100}').map(String::from) {
+        assert_eq!(is_plain(&text), serde_json::to_string(&text).unwrap() == format!("\"{text}\""));
+    }
 }

@@ -5,7 +5,7 @@
 
 use windlass_base::ColumnKind;
 use windlass_catalog::TableSchema;
-use windlass_scan::{Aggregate, Frame, Function, Groups, Output};
+use windlass_scan::{Aggregate, Frame, Function, Groups, Output, PerRow};
 
 use super::courses::{Followed, check_ends};
 use crate::Result;
@@ -70,7 +70,7 @@ pub(super) fn merge_series(
             }
         }
         // A state without a time takes no part in a merge.
-        let takes_part: Vec<_> =
+        let takes_part: PerRow<_> =
             slots.iter().enumerate().map(|(row, &slot)| chosen[slot] == Some(row)).collect();
         times.into_iter().for_each(|index| series.vectors[index].valid.clone_from(&takes_part));
     }

@@ -96,7 +96,7 @@ async fn series_row(session: &Session, table: &TableSchema, wanted: [bool; 2]) -
             Scan { time: TimeRange { min, max: i64::MAX }, output, ..Scan::rows(table.id, Vec::new()) };
         let Some(mut frames) = session.view.scan(&scan).await? else { return Ok(None) };
         while let Some(frame) = frames.try_next().await? {
-            future_rows += frame.vectors.iter().flat_map(|it| &it.words).sum::<u64>();
+            future_rows += frame.vectors.iter().flat_map(|it| it.words.iter()).sum::<u64>();
         }
     }
     Ok(Some(vec![(*table.name).into(), sketch.estimate().into(), future_rows.into()]))

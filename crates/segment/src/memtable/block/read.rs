@@ -100,6 +100,25 @@ impl Block {
         }
     }
 
+    #[inline]
+    pub fn ends_with(&self, row: usize) -> bool {
+        row + 1 == usize::from(self.rows)
+    }
+
+    /// The last row's cell of the column at `position`, and its tail. `None` if the newest cell is an earlier row's.
+    #[inline]
+    pub fn last_cell(&self, position: usize) -> Option<(Cell, &[u8])> {
+        let row = usize::from(self.rows) - 1;
+        let step = || &self.bytes[self.step_at(row, position).0..];
+        let is_absent = match self.wide {
+            _ if row == 0 => false,
+            true => Steps::<2>::read(step()) == Steps::<2>::ABSENT,
+            false => Steps::<1>::read(step()) == Steps::<1>::ABSENT,
+        };
+        let cell = Cell::from_bytes(self.bytes[self.newest()].as_chunks().0[position]);
+        (!is_absent).then(|| (cell, &self.spill[self.tail_start(row)..]))
+    }
+
     /// Appends the values in the `wanted` rows, which are not none, of the column at `position`.
     #[inline]
     pub fn decode(&self, position: usize, wanted: Range<u32>, cells: &mut Cells) {
