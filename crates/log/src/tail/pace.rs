@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until, timeout};
-use windlass_base::Sequence;
+use windlass_base::{EventLoop, Sequence};
 use windlass_peer::Address;
 
 use super::READ_TIMEOUT;
@@ -172,6 +172,8 @@ impl<'a> Pace<'a> {
 
 /// Makes the reads that callers want.
 pub(crate) async fn serve_readers(replica: Arc<Replica>) {
+    // The first loop has the channels to the store. From another, each read would wait for two more beats.
+    EventLoop::default().keep_this_task();
     let (replica, now) = (&*replica, Instant::now());
     let mut pace = Pace {
         replica,
