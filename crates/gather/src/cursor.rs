@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::Stream;
+use futures::{Stream, StreamExt, stream};
 use tokio::time::{sleep, timeout};
 use windlass_base::Incarnation;
 use windlass_catalog::Member;
@@ -12,7 +12,7 @@ use windlass_scan::Frame;
 
 use crate::choice::Load;
 use crate::message::{CURSOR_LIFETIME, CursorId, HEARTBEAT, Page, Reply, Request};
-use crate::{Error, Handover, Reader};
+use crate::{Error, Frames, Handover, Reader};
 
 /// How long a reply may take: the owner's heartbeat, and time for a page to cross a slow network.
 pub(crate) const REPLY_PATIENCE: Duration = HEARTBEAT.saturating_add(Duration::from_secs(4));
@@ -78,9 +78,17 @@ impl Cursor {
     }
 
     /// The frames from `first` on. Once one has been handed out, the scan cannot start again elsewhere.
-    pub fn frames(self, first: Page) -> impl Stream<Item = Result<Frame, Error>> + Send {
+    pub fn frames(self, first: Page) -> Frames {
+        // A scan that is over, and has left no frame to be handed over, is spared the large future that asks for pages.
+        match first.last && (first.frame.is_some() || self.handover.is_none()) {
+            true => stream::iter(first.frame.map(Ok)).boxed(),
+            false => self.page_by_page(first).boxed(),
+        }
+    }
+
+    fn page_by_page(self, first: Page) -> impl Stream<Item = Result<Frame, Error>> + Send {
         let run = first.run;
-        futures::stream::try_unfold((Some(self), Some(first)), move |(mut cursor, mut first)| async move {
+        stream::try_unfold((Some(self), Some(first)), move |(mut cursor, mut first)| async move {
             while let Some(open) = &mut cursor {
                 let page = match first.take() {
                     Some(page) => page,

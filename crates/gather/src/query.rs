@@ -205,8 +205,9 @@ impl Query {
                 self.confirm(&schema).await?;
             }
         }
-        let streams = opened.into_iter().map(|(cursor, first)| cursor.frames(first).boxed());
-        Ok(stream::select_all(streams).boxed())
+        let streams = opened.into_iter().map(|(cursor, first)| cursor.frames(first));
+        Ok(<[_; 1]>::try_from(Vec::from_iter(streams))
+            .map_or_else(|all| stream::select_all(all).boxed(), |[only]| only))
     }
 
     /// Whether the tables that this query looked up were as new as in `tail`.
@@ -248,6 +249,9 @@ impl Query {
         scan: &Scan,
         keep_above: Sequence,
     ) -> Result<Option<Opened>, Error> {
+        if let [only] = &shards[..] {
+            return self.open(catalog.clone(), only.clone(), scan, keep_above).await;
+        }
         let opens = shards.into_iter().map(|shard| self.open(catalog.clone(), shard, scan, keep_above));
         let opened: Option<Vec<_>> = try_join_all(opens).await?.into_iter().collect();
         Ok(opened.map(|opened| opened.into_iter().flatten().collect()))
