@@ -4,7 +4,7 @@
 //! append a frame's columns so, whatever the table's types are. Only the values can show that.
 
 use arrow::array::BinaryArray;
-use windlass_base::ColumnKind;
+use windlass_base::{ColumnKind, HashSet};
 
 use super::binary::{are_numerics, float, integer};
 
@@ -21,7 +21,7 @@ pub(super) fn are_of_another_type(cells: &BinaryArray, kind: Option<ColumnKind>)
     };
     match kind {
         None => all_are(is_like_a_count) && !all_are(is_a_whole_second) || all_are(is_after_2050),
-        Some(ColumnKind::Float) => all_are(is_like_an_integer) || is_text(),
+        Some(ColumnKind::Float) => all_are(is_like_an_integer) || are_like_hashes(cells) || is_text(),
         Some(ColumnKind::Integer) => !are_numerics(cells) && (all_are(is_like_a_float) || is_text()),
         Some(_) => false,
     }
@@ -32,6 +32,13 @@ pub(super) fn are_of_another_type(cells: &BinaryArray, kind: Option<ColumnKind>)
 fn is_like_an_integer(bytes: &[u8]) -> bool {
     let least = if bytes.len() == 4 { 1e-20 } else { 1e-100 };
     float(bytes).is_some_and(|it| it != 0.0 && it.abs() < least)
+}
+
+/// As floats, serial numbers or hashes of 64 bits are of any size. Real ones beyond 1e100 are a few marks, such as the greatest.
+fn are_like_hashes(cells: &BinaryArray) -> bool {
+    const MANY_SIZES: usize = 8;
+    let huge = cells.iter().flatten().filter_map(float).filter(|it| it.is_finite() && it.abs() > 1e100);
+    HashSet::from_iter(huge.map(|it| it.abs().log2() as u16)).len() >= MANY_SIZES
 }
 
 fn is_like_a_float(bytes: &[u8]) -> bool {
