@@ -13,6 +13,7 @@ mod templates;
 mod time;
 mod to_char;
 mod to_hex;
+mod wrapper;
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ pub(crate) use selector::Selector;
 pub(crate) use statistics::{Finish, finisher, merging_moments, statistic_named};
 pub(crate) use time::{bin_argument_types, converted, date_bin_wallclock, is_converted, tz};
 pub(crate) use to_char::to_char_functions;
+pub(crate) use wrapper::Difference;
 
 use crate::courses::Course;
 
