@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use futures::TryStreamExt;
+use windlass_assets::instants_of;
 use windlass_catalog::AssetTable;
 use windlass_statements::{create_table, create_view, quoted};
 
@@ -21,7 +22,7 @@ impl Copy<'_> {
     }
 
     async fn asset_table(&self, table: &AssetTable, load: &mut Load) -> Result<()> {
-        load.define(&self.name, &create_table(&table.name, &table.schema))
+        load.define(&self.name, &create_table(&table.name, &table.schema, &instants_of(&self.source, table)))
             .await?
             .map_err(anyhow::Error::msg)?;
         let request = self.request(format!("SELECT * FROM {}", quoted(&table.name)));

@@ -14,6 +14,7 @@ mod cache;
 mod convert;
 mod edit;
 mod format;
+mod instants;
 mod place;
 mod row;
 mod shelf;
@@ -24,11 +25,12 @@ pub use cache::Cache;
 pub use convert::{is_exact_float, to_type};
 pub use edit::{Edit, OnConflict, Operation, Scratch, first_oversized};
 pub use format::{fault_in, pages_listed_in};
+pub use instants::{instants_of, note_instants};
 pub use place::{Place, ROOT};
 pub use row::{arrow_schema, data_type};
 pub use shelf::{KeyRange, Shelf};
 pub use sweep::{KEPT_FOR, Sweeper};
-pub use zones::with_fixed_offset;
+pub use zones::{with_fixed_offset, with_fixed_zone};
 
 /// None of these leaves a table changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

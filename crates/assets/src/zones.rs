@@ -8,9 +8,8 @@ use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::error::ArrowError;
 use chrono::{TimeZone, Utc};
 
-/// These are also the names of regions, which Arrow would move by an hour in summer.
-const ABBREVIATIONS: [(&str, &str); 4] =
-    [("WET", "+00:00"), ("CET", "+01:00"), ("MET", "+01:00"), ("EET", "+02:00")];
+/// These are also the names of regions, which Arrow would move by an hour in summer. Each has its hours east of UTC.
+const ABBREVIATIONS: [(&str, u8); 4] = [("WET", 0), ("CET", 1), ("MET", 1), ("EET", 2)];
 
 /// The same times in a form that has one reading, or `None` if they have it already.
 pub(crate) fn with_certain_zones(texts: &ArrayRef) -> Result<Option<StringArray>, ArrowError> {
@@ -29,8 +28,17 @@ fn split(text: &str) -> Option<(&str, &str)> {
 
 /// The same time with an offset, if it ends with an abbreviation that Arrow would misread.
 pub fn with_fixed_offset(text: &str) -> Option<String> {
+    abbreviated(text).map(|(local, hours)| format!("{local}+{hours:02}:00"))
+}
+
+/// The same with the name of a zone that has this offset all year, for a pattern's `%Z`. Such names count westward.
+pub fn with_fixed_zone(text: &str) -> Option<String> {
+    abbreviated(text).map(|(local, hours)| format!("{local} Etc/GMT-{hours}"))
+}
+
+fn abbreviated(text: &str) -> Option<(&str, u8)> {
     let (local, name) = split(text)?;
-    ABBREVIATIONS.iter().find(|it| it.0 == name).map(|(_, offset)| format!("{local}{offset}"))
+    ABBREVIATIONS.iter().find(|it| it.0 == name).map(|&(_, hours)| (local, hours))
 }
 
 fn certain(text: &str) -> Result<Cow<'_, str>, ArrowError> {

@@ -46,13 +46,9 @@ pub(crate) fn simplify(answer: &mut Answer) {
 }
 
 fn convert(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let kind = readable(column.data_type());
+    let (kind, column) = (readable(column.data_type()), &shown(column));
     if kind != DataType::Utf8 || kind == *column.data_type() {
-        return cast_with_options(
-            &shown(column),
-            &kind,
-            &CastOptions { safe: false, ..CastOptions::default() },
-        );
+        return cast_with_options(column, &kind, &CastOptions { safe: false, ..CastOptions::default() });
     }
     let (values, nulls) = (ArrayFormatter::try_new(column, &FormatOptions::new())?, column.logical_nulls());
     let text =

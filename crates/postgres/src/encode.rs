@@ -152,8 +152,9 @@ fn writer(values: &ArrayRef, scalar: Scalar, is_binary: bool) -> Result<Writer> 
 }
 
 fn as_text(values: &ArrayRef) -> Result<ArrayRef> {
+    let values = &shown(values);
     if !values.data_type().is_nested() {
-        return cast(&shown(values), &DataType::Utf8);
+        return cast(values, &DataType::Utf8);
     }
     let shown = ArrayFormatter::try_new(values, &FormatOptions::new().with_null("NULL"))?;
     let texts =

@@ -13,9 +13,9 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_plan::ExecutionPlan;
 use futures::StreamExt;
-use windlass_assets::{KeyRange, Shelf, arrow_schema};
+use windlass_assets::{KeyRange, Shelf, arrow_schema, instants_of};
 use windlass_base::Sequence;
-use windlass_catalog::AssetTable;
+use windlass_catalog::{AssetTable, Database};
 
 use crate::Error;
 use crate::operator::Operator;
@@ -24,12 +24,20 @@ use crate::pool::give_way;
 pub(crate) struct AssetSource {
     table: Arc<AssetTable>,
     schema: SchemaRef,
+    instants: Vec<u16>,
     shelf: Shelf,
 }
 
 impl AssetSource {
-    pub fn new(table: AssetTable, shelf: Shelf) -> Self {
-        Self { schema: arrow_schema(&table.schema), table: Arc::new(table), shelf }
+    pub fn new(database: &Database, table: AssetTable, shelf: Shelf) -> Self {
+        let (schema, instants) = (arrow_schema(&table.schema), instants_of(database, &table));
+        Self { schema, instants, table: Arc::new(table), shelf }
+    }
+
+    /// Whether the column of this name was declared as `TIMESTAMPTZ`.
+    pub fn is_instant(&self, name: &str) -> bool {
+        let name_at = |at: u16| self.table.schema.columns.get(usize::from(at)).map(|it| &*it.name);
+        self.instants.iter().any(|&at| name_at(at) == Some(name))
     }
 
     /// That which `scan` reads, if it is one.

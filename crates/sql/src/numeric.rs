@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal256Array, RecordBatch, StringArray, make_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Decimal256Array, ListArray, RecordBatch, StringArray, StructArray, make_array,
+};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
     DataType, Decimal128Type, Decimal256Type, DecimalType, FieldRef, Float64Type, Int64Type, Schema,
@@ -176,11 +178,31 @@ pub(crate) fn text(number: i256) -> String {
     format!("{sign}{whole}{}{fraction}", if fraction.is_empty() { "" } else { "." })
 }
 
-/// Values of this type as their text, which is also their way to a float. Others stay as they are.
+/// Values of this type as their text, which is also their way to a float. So are those in lists and structs. Others stay as they are.
 pub fn shown(values: &ArrayRef) -> ArrayRef {
-    match values.as_primitive_opt::<Decimal256Type>().filter(|it| *it.data_type() == NUMERIC) {
-        Some(numbers) => Arc::new(numbers.iter().map(|it| it.map(text)).collect::<StringArray>()),
-        None => values.clone(),
+    let as_text = |field: &FieldRef| retyped(field, &NUMERIC, &DataType::Utf8);
+    match values.data_type() {
+        kind if !is_in(kind) => values.clone(),
+        DataType::List(item) => {
+            let (_, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();
+            Arc::new(ListArray::new(as_text(item), offsets, shown(&items), nulls))
+        }
+        DataType::Struct(fields) => {
+            let parts = values.as_struct().columns().iter().map(shown).collect();
+            Arc::new(StructArray::new(fields.iter().map(as_text).collect(), parts, values.nulls().cloned()))
+        }
+        _ => Arc::new(StringArray::from_iter(
+            values.as_primitive::<Decimal256Type>().iter().map(|it| it.map(text)),
+        )),
+    }
+}
+
+/// Whether `kind` is this type, or has it in its lists and structs.
+pub(crate) fn is_in(kind: &DataType) -> bool {
+    match kind {
+        DataType::List(item) => is_in(item.data_type()),
+        DataType::Struct(parts) => parts.iter().any(|it| is_in(it.data_type())),
+        _ => *kind == NUMERIC,
     }
 }
 

@@ -3,9 +3,9 @@
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
     CharacterLength, ColumnOption, CreateTable, CreateTableOptions, CreateView, DataType, ExactNumberInfo,
-    Expr, ObjectType, Statement, TableConstraint,
+    Expr, ObjectType, Statement, TableConstraint, TimezoneInfo,
 };
-use windlass_assets::data_type;
+use windlass_assets::{data_type, instants_of, note_instants};
 use windlass_base::ColumnKind;
 use windlass_catalog::records::{ASSET_TABLE, VIEW, record_type};
 use windlass_catalog::{AssetChange, AssetColumn, AssetSchema, AssetType, RecordId, StoredView};
@@ -59,6 +59,8 @@ impl Context {
         const COMMAND: &str = "CREATE TABLE";
         let target = self.written(&table.name).await?;
         let if_not_exists = std::mem::take(&mut table.if_not_exists);
+        let instants = (0..=u16::MAX).zip(&table.columns).filter(|(_, it)| is_instant(&it.data_type));
+        let instants = Vec::from_iter(instants.map(|(at, _)| at));
         let schema = schema_of(table, self.env.random())?;
         if schema.key.is_empty() {
             return self.create_series(target, schema, if_not_exists);
@@ -67,7 +69,13 @@ impl Context {
         self.pass.check_read(&target.database)?;
         self.require(ASSET_TABLE)?;
         match target.holder {
-            None => Ok(target.effect(COMMAND, 0, Some(AssetChange::CreateTable { schema }))),
+            None => {
+                let note = (!instants.is_empty())
+                    .then(|| note_instants(target.database.id, (&target.name, schema.id), instants));
+                let mut effect = target.effect(COMMAND, 0, Some(AssetChange::CreateTable { schema }));
+                effect.changes.extend(note);
+                Ok(effect)
+            }
             Some(Holder::Assets(_)) if if_not_exists => Ok(target.effect(COMMAND, 0, None)),
             Some(Holder::Assets(_)) => invalid(format!("the table '{}' already exists", target.name)),
             Some(_) => Err(target.unfit_for(COMMAND).into()),
@@ -115,16 +123,21 @@ impl Context {
         };
         refuse_any([(cascade, "CASCADE"), (temporary, "TEMPORARY")])?;
         let target = self.managed(name).await?;
+        let mut note = None;
         let change = match (&target.holder, object_type) {
             (None, _) if if_exists => None,
             (&Some(Holder::View(expected)), ObjectType::View) => Some(AssetChange::DropView { expected }),
             (Some(Holder::Assets(table)), ObjectType::Table) => {
                 self.take_turn(table).await?;
+                note = (!instants_of(&target.database, table).is_empty())
+                    .then(|| note_instants(table.database, (&table.name, table.schema.id), Vec::new()));
                 Some(AssetChange::DropTable { expected: table.rows.version })
             }
             _ => return Err(target.unfit_for(command).into()),
         };
-        Ok(target.effect(command, 0, change))
+        let mut effect = target.effect(command, 0, change);
+        effect.changes.extend(note);
+        Ok(effect)
     }
 
     /// Waiting can help only in a cluster that is on its way to the level.
@@ -178,6 +191,10 @@ fn schema_of(mut table: CreateTable, id: u64) -> Result<AssetSchema> {
         schema.key.push(at.try_into().unwrap_or(u16::MAX));
     }
     Ok(schema)
+}
+
+fn is_instant(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone))
 }
 
 pub(crate) fn kind_of(data_type: &DataType) -> Result<AssetType> {

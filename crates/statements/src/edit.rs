@@ -14,6 +14,7 @@ use windlass_assets::{Edit, OnConflict, Operation, data_type};
 use windlass_catalog::{AssetChange, AssetColumn, AssetTable, AssetType};
 use windlass_sql::{Error, Result, refuse_any};
 
+use crate::places::{by_places, name_of_place};
 use crate::target::{Target, column_name};
 use crate::values::{keep_long_numbers, quote_literal, quote_numbers};
 use crate::{Context, Step, invalid, to_column};
@@ -119,8 +120,7 @@ impl Subject {
         let mut query = Parser::new(&GenericDialect).try_with_sql(&outline)?.parse_query()?;
         let SetExpr::Select(select) = &mut *query.body else { unreachable!("it is a SELECT") };
         let keys = table.schema.key_positions().map(|at| self.column(&table.schema.columns[at]));
-        let item =
-            |(at, expr)| SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', format!("({at})")) };
+        let item = |(at, expr)| SelectItem::ExprWithAlias { expr, alias: name_of_place(at) };
         select.projection = keys.chain(values).enumerate().map(item).collect();
         (select.from, select.selection) = (self.from, filter);
         Ok(query)
@@ -236,7 +236,7 @@ impl Context {
         positions: &[usize],
     ) -> Result<()> {
         editor.keep_digits(&mut query, positions);
-        let mut answer = self.pass.query(query).await?;
+        let mut answer = by_places(query, |query| self.pass.query(query)).await?;
         check_width(answer.schema.fields().len(), positions.len())?;
         while let Some(rows) = answer.batches.try_next().await? {
             editor.push(positions, rows.columns()).await?;

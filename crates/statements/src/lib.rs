@@ -9,6 +9,7 @@ mod define;
 mod edit;
 mod insert;
 mod load;
+mod places;
 mod series;
 mod spell;
 mod target;

@@ -23,6 +23,7 @@ use windlass_sql::{Answer, Collisions, Error, Lines, Result, Spool, data_type, f
 
 use crate::edit::check_width;
 use crate::insert::COMMAND;
+use crate::places::by_places;
 use crate::target::{Holder, Target};
 use crate::values::{cells, is_quoted, quote_numbers, read_apart, rows};
 use crate::{Context, Effect, Host, Step, invalid};
@@ -182,8 +183,11 @@ impl Context {
         });
         // Rows that are spelled out have an order, so the later one wins, as in a write.
         let is_computed = rows(&mut query).next().is_none();
-        let held = self.pass.field_kinds(&query).await?;
-        let mut answer = self.pass.query(query).await?;
+        let run = |query: Box<Query>| async move {
+            Ok((self.pass.field_kinds(&query).await?, self.pass.query(query).await?))
+        };
+        let (held, mut answer) =
+            if names.is_empty() { run(query).await? } else { by_places(query, run).await? };
         let layout = Layout::new(&answer, names, table, &held)?;
         let (lines, mut text) = (layout.lines(&target.name)?, Vec::new());
         let advice = "select every tag that tells the rows apart, or group them by the tags and the time";

@@ -7,12 +7,13 @@ pub use windlass_sql::quoted_name as quoted;
 
 use crate::define::kind_of;
 
-pub fn create_table(name: &str, schema: &AssetSchema) -> String {
-    let columns = schema.columns.iter().map(|column| {
+/// `instants` are the positions of the columns that were declared as `TIMESTAMPTZ`.
+pub fn create_table(name: &str, schema: &AssetSchema, instants: &[u16]) -> String {
+    let columns = (0..).zip(&schema.columns).map(|(at, column)| {
         format!(
             "{} {}{}, ",
             quoted(&column.name),
-            type_name(column.kind),
+            if instants.contains(&at) { "TIMESTAMPTZ".into() } else { type_name(column.kind) },
             if column.is_required { " NOT NULL" } else { "" }
         )
     });

@@ -13,6 +13,8 @@ use datafusion::sql::sqlparser::ast::{
     visit_expressions,
 };
 
+use crate::places::name_of_place;
+
 /// None if `query` is no `VALUES`, or sorts them, for which the cells of a column must have one type.
 pub(crate) fn rows(mut query: &mut Query) -> impl Iterator<Item = &mut Vec<Expr>> {
     let rows = loop {
@@ -94,7 +96,7 @@ pub(crate) fn quote_numbers(body: &mut SetExpr, is_text: &dyn Fn(usize, Option<&
                     _ => return,
                 };
                 if let Some(digits) = digits_of(value).filter(|_| is_text(at, alias)) {
-                    let alias = alias.cloned().unwrap_or_else(|| Ident::with_quote('"', format!("({at})")));
+                    let alias = alias.cloned().unwrap_or_else(|| name_of_place(at));
                     *item = SelectItem::ExprWithAlias { expr: quoted(digits), alias };
                 }
             }

@@ -188,8 +188,8 @@ impl Page {
                 batch.slice(start, STEP_ROWS.min(batch.num_rows() - start).min(MAX_ROWS - self.rows.len()));
             self.sheet.push_str(&String::from_utf8_lossy(&sheet.push(&step)?));
             let mut rows = vec![Vec::new(); step.num_rows()];
-            for column in step.columns() {
-                let (texts, nulls) = (ArrayFormatter::try_new(column, &options)?, column.logical_nulls());
+            for column in step.columns().iter().map(windlass_sql::numeric::shown) {
+                let (texts, nulls) = (ArrayFormatter::try_new(&column, &options)?, column.logical_nulls());
                 for (index, row) in rows.iter_mut().enumerate() {
                     let is_present = nulls.as_ref().is_none_or(|nulls| nulls.is_valid(index));
                     row.push(is_present.then(|| texts.value(index).try_to_string()).transpose()?);

@@ -3,16 +3,18 @@
 use arrow::array::{Array, ArrayRef, AsArray, Decimal256Array, RecordBatch};
 use arrow::datatypes::Schema;
 use arrow::json::writer::Encoder;
-use arrow::util::display::{ArrayFormatter, FormatOptions};
+use arrow::util::display::{ArrayFormatter, FormatOptions, array_value_to_string};
 
 use super::time::Times;
 use crate::Result;
-use crate::numeric::{NUMERIC, text};
+use crate::numeric::{NUMERIC, is_in, shown, text};
 
 /// The values of one column as text. NULL is empty.
 pub(super) enum Cells<'a> {
     Times(&'a ArrayRef, Times<'a>),
     Numerics(&'a Decimal256Array),
+    /// Lists or structs with `NUMERIC`s in them, which have become text.
+    Shown(ArrayRef),
     Other(ArrayFormatter<'a>),
 }
 
@@ -21,6 +23,7 @@ impl<'a> Cells<'a> {
         Ok(match Times::of(column) {
             Some(times) => Self::Times(column, times),
             None if *column.data_type() == NUMERIC => Self::Numerics(column.as_primitive()),
+            None if is_in(column.data_type()) => Self::Shown(shown(column)),
             None => Self::Other(ArrayFormatter::try_new(column, &FormatOptions::new())?),
         })
     }
@@ -30,6 +33,7 @@ impl<'a> Cells<'a> {
             Self::Times(column, _) if column.is_null(row) => {}
             Self::Times(_, times) => times.write(row, |part| out.push_str(part)),
             Self::Numerics(column) => out.extend(column.is_valid(row).then(|| text(column.value(row)))),
+            Self::Shown(values) => out.push_str(&array_value_to_string(values, row)?),
             Self::Other(values) => values.value(row).write(out)?,
         }
         Ok(())

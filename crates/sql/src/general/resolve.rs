@@ -164,8 +164,10 @@ impl<'a> Resolver<'a> {
                 *weight = references.max(*weight);
                 Arc::new(Query(plan))
             }
-            _ if let Some(table) = home.database().and_then(|it| it.asset_table(name.table())) => {
-                provider_as_source(Arc::new(AssetSource::new(table, session.shelf()?)))
+            _ if let Some(database) = home.database()
+                && let Some(table) = database.asset_table(name.table()) =>
+            {
+                provider_as_source(Arc::new(AssetSource::new(database, table, session.shelf()?)))
             }
             (Some(table), _) => Arc::new(self.measurement(table, survey, None)?),
             (None, _) => return Ok(None),

@@ -224,6 +224,12 @@ pub(super) fn keys(mut node: LogicalPlan, applies: Applies) -> Result<Transforme
     Ok(Transformed::new_transformed(node, has_changed))
 }
 
+/// `value` as it is to be grouped by, where [`keys`] will not see it.
+pub(crate) fn as_key(mut value: Expr, schema: &DFSchema) -> Expr {
+    Mender { schema, applies: DataType::is_floating, only_constants: false }.mend([&mut value], false);
+    value
+}
+
 /// DataFusion computes the keys of one side under their names, which leave casts out and must not repeat.
 fn name_apart<'e>(keys: impl Iterator<Item = &'e mut Expr>, schema: &DFSchema) {
     let mut named: HashMap<String, Expr> = HashMap::default();

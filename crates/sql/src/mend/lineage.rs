@@ -10,8 +10,9 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Operator};
 use windlass_base::HashSet;
 
 use super::bound::marked;
+use super::local::as_declared;
 use super::unsigned::holds_decimals;
-use super::{aggregate_call, input_schema, type_of};
+use super::{aggregate_call, input_schema, members, type_of};
 
 /// One way in which values come about.
 #[derive(Clone, Copy)]
@@ -47,6 +48,11 @@ impl Origin<'_> {
                 Expr::OuterReferenceColumn(field, column) => Some((self.presumes)(column, field)),
                 Expr::ScalarSubquery(inner) => Some(!self.columns(&inner.subquery).is_empty()),
                 Expr::Column(column) => Some(passed_on(column)),
+                _ if let Some((whole, path)) = members::taken(part, schema)
+                    && members::item(&type_of(part, schema)).is_temporal() =>
+                {
+                    Some(self.gives_at(whole, &path, schema, passed_on))
+                }
                 _ => (self.makes)(part, schema)
                     .or_else(|| Some(sources(part)?.into_iter().any(|it| self.gives(it, schema, passed_on)))),
             };
@@ -60,11 +66,55 @@ impl Origin<'_> {
         found
     }
 
-    pub fn may_be_in(self, plan: &LogicalPlan) -> bool {
-        plan.schema().fields().iter().any(|field| (self.holds)(field.data_type()))
+    /// The same for the [member](members) of `whole` at `path`.
+    fn gives_at(
+        self,
+        whole: &Expr,
+        path: &[&str],
+        schema: &DFSchema,
+        passed_on: &dyn Fn(&Column) -> bool,
+    ) -> bool {
+        let Some((first, rest)) = path.split_first() else { return self.gives(whole, schema, passed_on) };
+        let whole_kind = type_of(whole, schema);
+        let Some(kind) = members::type_at(&whole_kind, path) else { return false };
+        match whole {
+            Expr::Column(column) => passed_on(&members::of_column(column, path)),
+            Expr::OuterReferenceColumn(_, column) => {
+                (self.presumes)(&members::of_column(column, path), &Field::new("", kind.clone(), true))
+            }
+            Expr::ScalarSubquery(inner) => {
+                let only = inner.subquery.schema().qualified_field(0).into();
+                self.columns(&inner.subquery).contains(&members::of_column(&only, path))
+            }
+            _ if let Some((outer, start)) = members::taken(whole, schema) => {
+                self.gives_at(outer, &[&start, path].concat(), schema, passed_on)
+            }
+            _ if let Some(value) = members::given(whole, first, schema) => {
+                self.gives_at(value, rest, schema, passed_on)
+            }
+            _ => {
+                let mut operands = Vec::new();
+                _ = whole.apply_children(|operand| {
+                    operands.push(operand);
+                    Ok(TreeNodeRecursion::Continue)
+                });
+                let mut operands = sources(whole).unwrap_or(operands).into_iter();
+                operands.any(|it| self.gives_at(it, path, schema, passed_on))
+            }
+        }
     }
 
-    /// The columns of `plan` that are such values.
+    /// Where a value of this type may be or have such a one, and the type there.
+    fn places_in(self, kind: &DataType) -> impl Iterator<Item = (Vec<&str>, &DataType)> {
+        let holds = self.holds;
+        [(Vec::new(), kind)].into_iter().chain(members::times_in(kind)).filter(move |(_, kind)| holds(kind))
+    }
+
+    pub fn may_be_in(self, plan: &LogicalPlan) -> bool {
+        plan.schema().fields().iter().any(|field| self.places_in(field.data_type()).next().is_some())
+    }
+
+    /// The columns of `plan` that are such values, and the members of its columns that are.
     pub fn columns(self, plan: &LogicalPlan) -> HashSet<Column> {
         if !self.may_be_in(plan) {
             return HashSet::default();
@@ -72,9 +122,9 @@ impl Origin<'_> {
         let (inputs, schema) = (plan.inputs(), input_schema(plan));
         let of_inputs: Vec<_> = inputs.iter().map(|input| self.columns(input)).collect();
         let passed_on = |column: &Column| of_inputs.iter().any(|such| such.contains(column));
-        let computed = |expr: &Expr| self.gives(expr, &schema, &passed_on);
         let width = plan.schema().fields().len();
-        let is_such = |index: usize, column: &Column| {
+        let is_such = |index: usize, column: &Column, path: &[&str], kind: &DataType| {
+            let computed = |expr: &Expr| self.gives_at(expr, path, &schema, &passed_on);
             let call =
                 |calls: &[Expr]| (index + calls.len()).checked_sub(width).map(|at| computed(&calls[at]));
             match plan {
@@ -87,21 +137,47 @@ impl Origin<'_> {
                 }),
                 LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
                     inputs.iter().zip(&of_inputs).any(|(input, such)| {
-                        such.contains(&Column::from(input.schema().qualified_field(index)))
+                        such.contains(&members::of_column(
+                            &input.schema().qualified_field(index).into(),
+                            path,
+                        ))
                     })
                 }
                 LogicalPlan::Values(rows) => {
                     rows.values.iter().filter_map(|row| as_written(&row[index])).any(computed)
                 }
                 LogicalPlan::Unnest(unnest) => {
-                    passed_on(&schema.qualified_field(unnest.dependency_indices[index]).into())
+                    let (source, name) =
+                        (unnest.dependency_indices[index], plan.schema().field(index).name());
+                    let whole = Column::from(schema.qualified_field(source));
+                    // A struct's members become columns that are named after it and them.
+                    let member = name.strip_prefix(&whole.name).and_then(|rest| rest.strip_prefix('.'));
+                    let member = member.filter(|_| unnest.struct_type_columns.contains(&source));
+                    match members::type_at(schema.field(source).data_type(), member.as_slice()) {
+                        Some(_) if members::item(kind).is_temporal() => {
+                            passed_on(&members::of_column(&whole, &[member.as_slice(), path].concat()))
+                        }
+                        _ => passed_on(&whole),
+                    }
                 }
-                _ if inputs.is_empty() => (self.presumes)(column, plan.schema().field(index)),
+                LogicalPlan::TableScan(scan) if let Some(value) = as_declared(scan, &column.name) => {
+                    computed(&value)
+                }
+                _ if inputs.is_empty() => (self.presumes)(
+                    column,
+                    &plan.schema().field(index).as_ref().clone().with_data_type(kind.clone()),
+                ),
                 _ => passed_on(column),
             }
         };
-        let columns = plan.schema().columns().into_iter().enumerate();
-        columns.filter(|(index, column)| is_such(*index, column)).map(|(_, column)| column).collect()
+        let mut found = HashSet::default();
+        for (index, (table, field)) in plan.schema().iter().enumerate() {
+            for (path, kind) in self.places_in(field.data_type()) {
+                let column = members::of_column(&(table, field).into(), &path);
+                found.extend(is_such(index, &column, &path, kind).then_some(column));
+            }
+        }
+        found
     }
 }
 

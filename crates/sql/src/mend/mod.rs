@@ -25,6 +25,7 @@ mod local;
 mod long_numbers;
 mod mean;
 mod meetings;
+mod members;
 mod moving;
 mod namesakes;
 mod nulls;
@@ -51,7 +52,7 @@ use std::sync::Arc;
 
 pub(crate) use abbreviations::instant_of;
 use arrow::datatypes::DataType;
-pub(crate) use comparisons::comparable;
+pub(crate) use comparisons::{as_key, comparable};
 pub(crate) use correlated::narrow_joins;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, Result};
@@ -113,6 +114,7 @@ const BEFORE_COERCION: &[Rule] = &[
 const AFTER_COERCION: &[Rule] = &[
     integers::checked,
     arrays::from_text,
+    abbreviations::in_values,
     decimals::from_float,
     numbers::by_its_text,
     rounding::by_shown_digits,

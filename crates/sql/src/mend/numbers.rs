@@ -17,6 +17,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 
 use super::bound::marked;
+use super::members::item;
 use super::unsigned::ASKED;
 use super::{
     Rule, apply, decimals, each_node, fractions, kernel, mean, percentile, retype, type_of, with_arguments,
@@ -233,13 +234,22 @@ fn rounded(function: &str, value: &Expr, places: Option<&Expr>) -> Expr {
 
 /// After coercion. As text a [`NUMERIC`] has no zeros at its end, and Arrow's way to a float would round twice.
 pub(super) fn by_its_text(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
-    let (Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })) = expr
-    else {
-        return Ok(None);
+    let shown = |value: &Expr| {
+        let field = Field::new("", Some(type_of(value, schema)).filter(numeric::is_in)?, true).into();
+        let kind = numeric::retyped(&field, &NUMERIC, &DataType::Utf8).data_type().clone();
+        Some(kernel("shown", kind, |of, _| Ok(numeric::shown(&of[0])), vec![value.clone()]))
     };
-    let applies = (field.data_type().is_string() || field.data_type().is_floating())
-        && type_of(value, schema) == NUMERIC;
-    let text =
-        || kernel("shown", DataType::Utf8, |of, _| Ok(numeric::shown(&of[0])), vec![(**value).clone()]);
-    Ok(applies.then(|| cast(text(), field.data_type().clone())))
+    Ok(match expr {
+        Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
+            if item(field.data_type()).is_string() || item(field.data_type()).is_floating() =>
+        {
+            shown(value).map(|text| cast(text, field.data_type().clone()))
+        }
+        Expr::ScalarFunction(call)
+            if let ("array_to_string", [list, rest @ ..]) = (call.name(), &call.args[..]) =>
+        {
+            shown(list).map(|texts| with_arguments(expr, [&[texts], rest].concat()))
+        }
+        _ => None,
+    })
 }

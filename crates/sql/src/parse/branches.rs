@@ -24,9 +24,10 @@ pub(super) fn tell_branches_apart(body: &mut SetExpr) {
         }
         return;
     };
+    let mut seen = HashSet::default();
     for (index, item) in first_select(right).into_iter().flat_map(|it| &mut it.projection).enumerate() {
         if let SelectItem::UnnamedExpr(expr) = item
-            && !is_column(expr)
+            && (!is_column(expr) || !seen.insert(expr.clone()))
         {
             let expr = std::mem::replace(expr, number(0));
             *item = SelectItem::ExprWithAlias { expr, alias: quoted(format!("__column_{index}")) };

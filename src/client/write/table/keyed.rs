@@ -49,7 +49,7 @@ pub fn read(
     })?;
     totals.check()?;
     if known.is_none() {
-        steps(Step::CreateTable { database: database.into(), statement: create_table(table, &schema) })?;
+        steps(Step::CreateTable { database: database.into(), statement: create_table(table, &schema, &[]) })?;
     }
     let mut chunks = RowChunks::new(database, table, &schema);
     // The cluster refuses a file of one piece whole.

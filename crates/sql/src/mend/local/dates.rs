@@ -16,7 +16,7 @@ use crate::mend::meetings::{self, Operand, Purpose};
 use crate::mend::sets::columns_of;
 use crate::mend::times::strictly;
 use crate::mend::zones::instant_of;
-use crate::mend::{aggregate_call, keeps_order, kernel, type_of, unaliased, with_arguments};
+use crate::mend::{aggregate_call, keeps_order, kernel, members, type_of, unaliased, with_arguments};
 use crate::push::DAY;
 use crate::table::TIME_TYPE;
 
@@ -91,6 +91,7 @@ impl Scope<'_> {
             Expr::BinaryExpr(it) => {
                 by_way_of(if let DataType::Timestamp(..) = kind_of(&it.left) { &it.left } else { &it.right })
             }
+            _ if members::taken(value, self.schema()).is_some() => refuse(value),
             Expr::ScalarFunction(call) if meetings::first_choice(call.name()).is_none() => {
                 call.args.get(keeps_order(call).unwrap_or(0)).map_or(Ok(None), by_way_of)
             }

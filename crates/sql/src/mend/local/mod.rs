@@ -17,8 +17,8 @@ use datafusion::functions::datetime::to_local_time;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 
 use self::dates::{on_clock, with_columns_wanted};
-pub(super) use self::origins::Outer;
 use self::origins::{Kind, Scope};
+pub(super) use self::origins::{Outer, as_declared};
 pub(crate) use self::origins::{instant_field, of_series};
 use super::comparisons::compares;
 use super::meetings::{self, Operand, Purpose};

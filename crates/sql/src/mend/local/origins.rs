@@ -7,19 +7,22 @@ use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast};
+use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TableScan, TryCast};
 use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use windlass_base::HashSet;
 
 use super::is_zoned;
+use crate::assets::AssetSource;
 use crate::functions::is_converted;
 use crate::mend::bound::marked;
 use crate::mend::lineage::Origin;
 use crate::mend::meetings::Operand;
+use crate::mend::members::item;
 use crate::mend::times::FINER;
 use crate::mend::type_of;
 use crate::mend::zones::has_offset;
 use crate::push::{Constants, DAY};
+use crate::table::TIME_TYPE;
 
 /// Names the casts to `timestamptz`, whose type has no zone.
 const INSTANT: &str = "instant";
@@ -37,14 +40,10 @@ pub(crate) fn of_series(column: Expr, kind: &DataType, start: &Expr) -> Option<E
     Some(Expr::Cast(Cast::new_from_field(column.into(), field.into())))
 }
 
-/// The values of a list are of the kinds that they had before.
-fn item(kind: &DataType) -> &DataType {
-    match kind {
-        DataType::List(field) | DataType::LargeList(field) | DataType::FixedSizeList(field, _) => {
-            item(field.data_type())
-        }
-        other => other,
-    }
+/// A value that has come about as the column `name` of `scan` has, if its declared type says more than its field does.
+pub(in crate::mend) fn as_declared(scan: &TableScan, name: &str) -> Option<Expr> {
+    let instant = || Cast::new_from_field(Box::default(), Field::new(INSTANT, TIME_TYPE, true).into());
+    AssetSource::of(scan)?.is_instant(name).then(|| Expr::Cast(instant()))
 }
 
 /// What a cast to `written` is planned with, if that is `timestamptz`.
@@ -225,7 +224,7 @@ impl Outer {
             node.apply_expressions(|expr| {
                 expr.apply(|part| {
                     if let Expr::OuterReferenceColumn(field, column) = part
-                        && let DataType::Timestamp(..) = field.data_type()
+                        && let DataType::Timestamp(..) | DataType::Struct(_) = item(field.data_type())
                     {
                         named.insert(column.clone());
                     }
@@ -238,7 +237,8 @@ impl Outer {
         }
         plan.apply_with_subqueries(|node| {
             crate::guard::check()?;
-            if let LogicalPlan::SubqueryAlias(_) | LogicalPlan::Projection(_) = node
+            if let LogicalPlan::SubqueryAlias(_) | LogicalPlan::Projection(_) | LogicalPlan::TableScan(_) =
+                node
                 && named.iter().any(|column| node.schema().has_column(column))
             {
                 for (kind, columns) in KINDS.into_iter().zip(&mut outer.0) {
