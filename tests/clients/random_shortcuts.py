@@ -1,6 +1,7 @@
 """Seeded questions of a `Fleet` whose answers a shortcut for large queries could change.
 
-Each rests on one fact: that a group comes once, that a subquery's order holds, or that a `WITH` query is one table.
+Each rests on one fact: that a group comes once, that a subquery's order holds, that a `WITH` query is one table, or that
+rows which have spilled come back whole.
 """
 
 import random
@@ -41,7 +42,9 @@ class Shortcuts:
 
     def questions(self) -> list[tuple[str, str]]:
         """For Windlass and for DuckDB."""
-        return list(map(for_both, self.groups() + self.orders() + self.uses()))
+        return list(
+            map(for_both, self.groups() + self.orders() + self.uses() + self.spills())
+        )
 
     def groups(self) -> list[str]:
         least = self.random.randrange(90)
@@ -102,4 +105,111 @@ class Shortcuts:
             f"{ranked} SELECT count(*) FROM ranked a JOIN ranked b USING (serial, n)",
             f"{means} SELECT a.time, a.x, b.x FROM means a JOIN means b USING (time) WHERE a.id = '{one}' AND b.id = '{other}'",
             f"{half} SELECT count(*) FROM (SELECT * FROM half EXCEPT SELECT * FROM half)",
+        ]
+
+    def spills(self) -> list[str]:
+        return (
+            self.distinct_values()
+            + self.filled_gaps()
+            + self.whole_windows()
+            + self.ends()
+        )
+
+    def distinct_values(self) -> list[str]:
+        pick, questions = self.pick, []
+        distinct = [
+            "count(DISTINCT id)",
+            "count(DISTINCT firmware)",
+            "count(DISTINCT serial % 50000)",
+            "count(DISTINCT time)",
+            "count(DISTINCT id) FILTER (WHERE v > 90)",
+            "count(DISTINCT floor(x / 100) * (v % 3 - 1))",
+            "CAST(sum(DISTINCT v) AS BIGINT)",
+            "avg(DISTINCT x)",
+        ]
+        others = [
+            "count(*)",
+            "count(id)",
+            "avg(x)",
+            "max(id)",
+            "min(v) FILTER (WHERE x > 499)",
+            "stddev(x)",
+            "median(x)",
+        ]
+        keys = [
+            "",
+            "",
+            "plant",
+            "id",
+            "plant, firmware",
+            "v % 5",
+            "floor(x / 200) * (v % 3 - 1) + 0.0, plant",
+            "ROLLUP (plant)",
+        ]
+        for key in keys:
+            for tests in ("", pick(["WHERE v < 50", "WHERE x < 0"])):
+                calls = self.random.sample(distinct, pick([1, 2, 3]))
+                calls += self.random.sample(others, pick([0, 1, 2]))
+                shown = [key.removeprefix("ROLLUP ")] * bool(key) + calls
+                questions.append(
+                    f"SELECT {', '.join(shown)} FROM u {tests} {key and 'GROUP BY ' + key}"
+                )
+        few = (
+            "SELECT 'all', 0 UNION ALL SELECT 'serials', count(DISTINCT serial) FROM u"
+        )
+        return [
+            *questions,
+            few,
+            f"{few} UNION ALL SELECT plant, count(DISTINCT v) FROM u GROUP BY plant",
+        ]
+
+    def filled_gaps(self) -> list[str]:
+        """Only one meter has the first and the last bucket, so without bounds each pass must learn them from another."""
+        rare, least = f"d{self.random.randrange(3, 99)}", self.random.randrange(20, 60)
+        first, last = (
+            f"make_timestamp({START_NS // 1000 + step * 3600_000_000})"
+            for step in (0, READINGS - 1)
+        )
+        ends = " AND ".join(
+            f"extract(epoch FROM time) <> {START_NS // 10**9 + step * 3600}"
+            for step in (0, READINGS - 1)
+        )
+        rows = f"FROM u WHERE id = '{rare}' OR v >= {least} AND {ends}"
+        return [
+            f"«SELECT id, date_bin_gapfill(interval '1 hour', time) AS hour, count(*), {ours} {rows} GROUP BY 1, 2¦"
+            f"WITH g AS (SELECT id, time AS hour, count(*) AS n, max(v) AS v {rows} GROUP BY 1, 2) "
+            f"SELECT s.id, h.hour, coalesce(n, 0), {theirs} FROM (SELECT DISTINCT id FROM g) s "
+            f"CROSS JOIN generate_series({first}, {last}, interval '1 hour') h(hour) "
+            "LEFT JOIN g ON g.id IS NOT DISTINCT FROM s.id AND g.hour = h.hour»"
+            for ours, theirs in [
+                ("max(v)", "v"),
+                (
+                    "locf(max(v))",
+                    "last_value(v IGNORE NULLS) OVER (PARTITION BY s.id ORDER BY h.hour)",
+                ),
+            ]
+        ]
+
+    def whole_windows(self) -> list[str]:
+        calls = [
+            "percent_rank() OVER (ORDER BY x)",
+            "cume_dist() OVER (PARTITION BY v % 7 ORDER BY x DESC)",
+            "x / sum(x) OVER ()",
+            "count(*) FILTER (WHERE plant = 'small') OVER ()",
+            "max(v) FILTER (WHERE x < 5) OVER (ORDER BY serial ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING)",
+            "ntile(10) OVER (PARTITION BY upper(firmware) ORDER BY serial)",
+        ]
+        return [
+            f"SELECT id, firmware, time, serial, {call} FROM u ORDER BY serial LIMIT 1000000"
+            for call in calls
+        ]
+
+    def ends(self) -> list[str]:
+        pick = self.pick
+        tests = ["true", "true", f"v = {self.random.randrange(100)}", "x < 0"]
+        return [
+            f"SELECT id, firmware, plant, time, serial, v, x FROM u WHERE {test} AND time = (SELECT {end}(time) FROM u WHERE {test})"
+            for test, end in zip(
+                tests, ["max", "min", pick(["min", "max"]), "max"], strict=True
+            )
         ]

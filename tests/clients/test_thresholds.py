@@ -54,7 +54,9 @@ def test_answers_match_duckdb_past_every_threshold(seed: int, nodes: int) -> Non
         wrong += wrong_answers(cluster, fleet, shortcuts[:4] * CROWD, CROWD)
         assert not wrong, "\n".join(wrong)
 
-        explained = (cluster.sql(DB, f"EXPLAIN {sql}").body for sql, _ in shortcuts)
+        explained = [cluster.sql(DB, f"EXPLAIN {sql}").body for sql, _ in shortcuts]
+        for step in (b"__distinct_key", b"GapFill", b"Whole", b"Extreme"):
+            assert any(step in plan for plan in explained), step
         if nodes == 1:
             assert any(b"through a file" in plan for plan in explained)
         else:

@@ -1,6 +1,6 @@
 //! What is too large to hold is dealt into bins in a file, by the hash of a key, and then taken a few bins at a time.
 //!
-//! Joins, the merging of owners' groups and the joining of courses all spill so. None of them brings two keys together,
+//! Joins, the merging of owners' groups, gap filling and the joining of courses all spill so. None of them brings two keys together,
 //! so each such *pass* runs as the whole would have in memory.
 
 mod frames;

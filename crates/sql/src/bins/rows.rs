@@ -85,6 +85,12 @@ impl Stash {
         self.write()
     }
 
+    /// The same, once its rows take over `most` bytes, if the node has a folder for that.
+    pub fn spill_past(&mut self, most: usize, session: &Session, purpose: &str) -> Result<()> {
+        let must = !self.has_spilled() && self.size.bytes > most && session.can_spill();
+        if must { self.spill(session, purpose) } else { Ok(()) }
+    }
+
     fn write(&mut self) -> Result<()> {
         let held = std::mem::take(&mut self.held);
         self.held_bytes = 0;

@@ -1,5 +1,5 @@
-//! Adding the missing rows. The input is already aggregated, so it is held whole; the output, which can be
-//! far larger, is made a few series at a time.
+//! Adding the missing rows. The input is already aggregated, so it is held whole, or a few [bins](crate::bins) of series at a
+//! time. The output, which can be far larger, is made a few series at a time.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,37 +11,73 @@ use arrow::array::{
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{SortColumn, cast, concat_batches, lexsort_to_indices, partition, take_record_batch};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, SchemaRef,
+    ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, Float64Type, SchemaRef,
     TimestampNanosecondType,
 };
-use datafusion::common::{Result, exec_err};
+use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
+use datafusion::physical_expr::expressions::Column;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::extent::Extent;
 use super::node::{Role, Spec};
-use crate::functions::{Buckets, between};
+use crate::bins::{Stash, passes};
+use crate::functions::between;
+use crate::general::as_planned;
 use crate::guard;
 use crate::numeric::{self, NUMERIC};
 use crate::operator::Batches;
+use crate::session::Session;
 
-/// Most buckets in one series. Grafana reads no more rows than this in all.
-const MAX_BUCKETS: usize = 1_000_000;
 /// Series are packed into batches of about this many rows.
 const BATCH_ROWS: usize = 8192;
+/// The input goes on in a file once sorting it would take a query's memory over the first. A pass takes that over the second.
+const HELD_SHARE: usize = 3;
+const PASS_SHARE: usize = 6;
 
 pub(super) async fn run(
     spec: Arc<Spec>,
     schema: SchemaRef,
-    input: SendableRecordBatchStream,
+    mut input: SendableRecordBatchStream,
+    session: Arc<Session>,
 ) -> Result<Batches> {
+    const PURPOSE: &str = "filling gaps";
+    let keys = Vec::from_iter(spec.places_of(Role::Key).map(|at| Arc::new(Column::new("", at)) as _));
+    let (memory, has_keys) = (session.engine.limits.working_bytes(), !keys.is_empty());
+    let (mut stash, mut extent) = (Stash::new(keys), Extent::default());
+    while let Some(rows) = input.try_next().await? {
+        extent.add(&spec, &rows)?;
+        stash.push(as_planned(rows, &schema)?)?;
+        if !stash.has_spilled()
+            && stash.size.indexed() > memory / HELD_SHARE
+            && has_keys
+            && session.can_spill()
+        {
+            stash.spill(&session, PURPOSE)?;
+        }
+    }
+    if stash.size.rows == 0 {
+        return Ok(stream::empty().boxed());
+    }
+    let starts: Arc<[i64]> = extent.bucket_starts(&spec)?.into();
+    if !stash.has_spilled() {
+        return filled(spec, schema, starts, stash.into_rows()).await;
+    }
+    stash.spill(&session, PURPOSE)?;
+    let passes = passes(memory / PASS_SHARE, |bins| stash.size_of(bins).indexed());
+    let pass = move |bins| filled(spec.clone(), schema.clone(), starts.clone(), stash.read(bins));
+    Ok(stream::iter(passes).then(pass).try_flatten().boxed())
+}
+
+/// `input` is all the rows of some series.
+async fn filled(spec: Arc<Spec>, schema: SchemaRef, starts: Arc<[i64]>, input: Batches) -> Result<Batches> {
     let rows = concat_batches(&schema, &input.try_collect::<Vec<_>>().await?)?;
     if rows.num_rows() == 0 {
         return Ok(stream::empty().boxed());
     }
-    let (filler, series) = Filler::new(spec, &rows)?;
-    let per_batch = BATCH_ROWS.div_ceil(filler.starts.len());
-    let batches = stream::iter(series).chunks(per_batch).map(move |series| filler.fill(&series));
-    Ok(batches.boxed())
+    let per_batch = BATCH_ROWS.div_ceil(starts.len());
+    let (filler, series) = Filler::new(spec, &rows, starts)?;
+    Ok(stream::iter(series).chunks(per_batch).map(move |series| filler.fill(&series)).boxed())
 }
 
 struct Filler {
@@ -50,15 +86,14 @@ struct Filler {
     rows: RecordBatch,
     times: TimestampNanosecondArray,
     /// Every bucket of the output, ascending.
-    starts: Vec<i64>,
+    starts: Arc<[i64]>,
 }
 
 impl Filler {
     /// Also returns the rows of each series.
-    fn new(spec: Arc<Spec>, rows: &RecordBatch) -> Result<(Self, Vec<Range<usize>>)> {
-        let with_role = |rows: &RecordBatch, role: Role| -> Vec<ArrayRef> {
-            let columns = rows.columns().iter().zip(&spec.roles);
-            columns.filter(|(_, has)| **has == role).map(|(column, _)| column.clone()).collect()
+    fn new(spec: Arc<Spec>, rows: &RecordBatch, starts: Arc<[i64]>) -> Result<(Self, Vec<Range<usize>>)> {
+        let with_role = |rows: &RecordBatch, role: Role| {
+            Vec::from_iter(spec.places_of(role).map(|at| rows.column(at).clone()))
         };
         let order = [Role::Key, Role::Bucket].into_iter().flat_map(|role| with_role(rows, role));
         let order: Vec<_> = order.map(|values| SortColumn { values, options: None }).collect();
@@ -69,13 +104,6 @@ impl Filler {
             false => partition(&keys)?.ranges(),
         };
         let times = with_role(&rows, Role::Bucket)[0].as_primitive::<TimestampNanosecondType>().clone();
-        if times.null_count() > 0 {
-            return exec_err!("cannot fill gaps around rows whose time is NULL");
-        }
-        let computed = |role| with_role(&rows, role).first()?.as_primitive::<Int64Type>().iter().next()?;
-        let (from, to) =
-            (spec.from.max(computed(Role::From)), spec.to.into_iter().chain(computed(Role::To)).min());
-        let starts = bucket_starts(&spec, from, to, times.values())?;
         Ok((Self { spec, rows, times, starts }, series))
     }
 
@@ -116,28 +144,6 @@ impl Filler {
 fn take(values: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
     guard::claim(guard::bytes_at(values, rows))?;
     Ok(arrow::compute::take(values, rows, None)?)
-}
-
-/// The buckets between the bounds, together with any others that hold data.
-fn bucket_starts(spec: &Spec, from: Option<i64>, to: Option<i64>, seen: &[i64]) -> Result<Vec<i64>> {
-    let buckets = Buckets::new(&spec.width, spec.origin, spec.zone.as_deref())?;
-    // Days that are added by the clock can put a time beyond what is made of a computed bound.
-    let last = to.into_iter().chain(seen.iter().copied()).max();
-    let first = from.and_then(|from| buckets.floor(from)).into_iter().chain(seen.iter().copied()).min();
-    let all =
-        std::iter::successors(first, |&start| buckets.next(start)).take_while(|&start| Some(start) <= last);
-    let mut starts: Vec<i64> = all.take(MAX_BUCKETS + 1).collect();
-    if starts.len() > MAX_BUCKETS {
-        return exec_err!(
-            "gap filling would make over {MAX_BUCKETS} buckets: use a wider interval or a shorter range"
-        );
-    }
-    let others: Vec<i64> =
-        seen.iter().copied().filter(|start| starts.binary_search(start).is_err()).collect();
-    starts.extend(others);
-    starts.sort_unstable();
-    starts.dedup();
-    Ok(starts)
 }
 
 /// Replaces each NULL with the last value before it in its series, if that is at most `limit` earlier. Each series has a

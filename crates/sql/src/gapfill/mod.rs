@@ -14,6 +14,7 @@
 
 mod bounds;
 mod ends;
+mod extent;
 mod fill;
 mod gather;
 mod implied;

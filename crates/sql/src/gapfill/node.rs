@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::fill;
 use crate::operator::Operator;
+use crate::session::Session;
 
 /// What a column of the input is, and so what it holds in a row that is added.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -40,6 +41,13 @@ pub(super) struct Spec {
     pub roles: Vec<Role>,
 }
 
+impl Spec {
+    /// Of the columns that have `role`.
+    pub fn places_of(&self, role: Role) -> impl Iterator<Item = usize> {
+        (0..self.roles.len()).filter(move |&at| self.roles[at] == role)
+    }
+}
+
 impl fmt::Display for Spec {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "from={:?}, to={:?}, columns={:?}", self.from, self.to, self.roles)
@@ -55,10 +63,14 @@ pub(crate) struct GapFill {
 }
 
 impl GapFill {
-    pub fn physical(&self, inputs: &[Arc<dyn ExecutionPlan>]) -> Arc<dyn ExecutionPlan> {
-        let (spec, schema) = (self.spec.clone(), self.schema.inner().clone());
+    pub fn physical(
+        &self,
+        inputs: &[Arc<dyn ExecutionPlan>],
+        session: &Arc<Session>,
+    ) -> Arc<dyn ExecutionPlan> {
+        let (spec, schema, session) = (self.spec.clone(), self.schema.inner().clone(), session.clone());
         Operator::plan("GapFill", spec.clone(), schema.clone(), inputs.to_vec(), move |mut inputs| {
-            let filled = fill::run(spec.clone(), schema.clone(), inputs.remove(0));
+            let filled = fill::run(spec.clone(), schema.clone(), inputs.remove(0), session.clone());
             stream::once(filled).try_flatten().boxed()
         })
     }

@@ -5,19 +5,15 @@
 //! plan is left as it is. Asking the owners for each column's last value by group would be wrong: where two
 //! series of a group tie, it could mix their rows.
 
-use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, col,
-};
+use datafusion::logical_expr::{Aggregate, BinaryExpr, Expr, Filter, LogicalPlan, Operator, SortExpr};
 use windlass_scan::Scan;
 
+use super::extreme::Extreme;
 use super::scans::{Read, ScanNode};
 use crate::fetch::Fetch;
 use crate::mend::unaliased;
 use crate::push::{Stored, Wanted};
-
-const EXTREME: &str = "__extreme_time";
 
 /// `DISTINCT ON (device) … ORDER BY device, time DESC`, which reaches here as `first_value` aggregates.
 pub(super) fn under_aggregate(aggregate: &Aggregate, must_spill: bool) -> Option<LogicalPlan> {
@@ -104,11 +100,8 @@ pub(super) fn at_latest_time(filter: &Filter) -> Option<LogicalPlan> {
     {
         return None;
     }
-    let rows = end_rows(&read, &filter.input, &[], call.func.name() == "max")?;
-    let extreme = Expr::from(WindowFunction::new(call.func.clone(), vec![time.clone()])).alias(EXTREME);
-    let plan =
-        LogicalPlanBuilder::new(rows).window([extreme]).ok()?.filter(time.clone().eq(col(EXTREME))).ok()?;
-    plan.project(filter.input.schema().columns().into_iter().map(Expr::Column)).ok()?.build().ok()
+    let last = call.func.name() == "max";
+    Extreme::plan(end_rows(&read, &filter.input, &[], last)?, time.try_as_col()?, last)
 }
 
 /// The `x` of `x = 1`, `x <= 1` or `x < 2`.

@@ -214,7 +214,7 @@ pub(super) fn is_numbering(window: &Window) -> bool {
 }
 
 /// Whether a call takes its rows in the order in which they come.
-fn goes_by_arrival(call: &Expr) -> bool {
+pub(super) fn goes_by_arrival(call: &Expr) -> bool {
     match unaliased(call) {
         Expr::AggregateFunction(call) => {
             call.params.order_by.is_empty()

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -11,12 +12,13 @@ use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use windlass_catalog::TableSchema;
 use windlass_scan::Frame;
 
+use super::extreme::Extreme;
 use super::once::Once;
 use super::parts::Leaf;
 use super::room::Room;
@@ -27,7 +29,7 @@ use crate::courses::Bridge;
 use crate::fetch::Fetch;
 use crate::gapfill::GapFill;
 use crate::guard::{batch_rows, guard_operators};
-use crate::operator::Operator;
+use crate::operator::{Batches as Rows, Operator};
 use crate::route::HELD_SHARE;
 use crate::session::Session;
 use crate::{Frames, Route};
@@ -44,7 +46,49 @@ pub(crate) struct Physical {
 
 struct PlannedScan {
     fetch: Arc<Fetch>,
+    schema: SchemaRef,
+    room: Arc<Room>,
     opened: Mutex<Option<Frames>>,
+    /// Its rows, if it was run up to the first of them before the plan was.
+    settled: Mutex<Option<Rows>>,
+}
+
+impl PlannedScan {
+    /// Whether it is better planned otherwise if it has very many groups.
+    fn may_be_outgrown(&self) -> bool {
+        self.fetch.is_a_guess() || self.fetch.picks_among_series()
+    }
+
+    fn rows(&self, session: Arc<Session>) -> Rows {
+        if let Some(rows) = self.settled.lock().take() {
+            return rows;
+        }
+        let (opened, fetch) = (self.opened.lock().take(), Fetch::clone(&self.fetch));
+        let (room, schema) = (self.room.clone(), self.schema.clone());
+        let batches = async move {
+            let frames = match (opened, &fetch.shuffled) {
+                (Some(frames), _) => frames,
+                (None, Some((shuffle, part))) => shuffle.frames(*part, &session).await?,
+                (None, None) => session.scan_alike(&fetch.table, &fetch.scan).await?,
+            };
+            let frames = if room.most_values.is_some() { counted(room.clone(), frames) } else { frames };
+            let frames = match fetch.is_merged() {
+                true => held_in(room, frames, &fetch, &session),
+                false if fetch.is_a_guess() => watched(fetch.clone(), frames, room),
+                false => frames,
+            };
+            crate::Result::<_>::Ok(fetch.batches(frames, schema, session))
+        };
+        stream::once(batches).try_flatten().err_into().boxed()
+    }
+
+    /// Merges its frames now. By then it has held all that it will.
+    async fn settle(self: Arc<Self>, session: Arc<Session>) {
+        let mut rows = self.rows(session).fuse();
+        // A failure counts only if the plan reads these rows.
+        let first = rows.next().await;
+        *self.settled.lock() = Some(stream::iter(first).chain(rows).boxed());
+    }
 }
 
 impl Physical {
@@ -55,7 +99,7 @@ impl Physical {
         }
         let plan = match session.route {
             Route::Unassisted => plan,
-            _ => joins::defer(runs::exploit(plan, room.fits)?, &room, session)?,
+            _ => joins::defer(runs::exploit(plan, room.fits, session)?, &room, session)?,
         };
         let plan = guard_operators(plan)?;
         let (scans, tables) =
@@ -71,20 +115,28 @@ impl Physical {
     /// Whether a scan outside its parts is better planned otherwise if it has very many groups.
     pub fn may_be_outgrown(&self) -> bool {
         let mut scans = self.steps().map(|it| it.1).chain([self]).flat_map(|it| &it.scans);
-        scans.any(|scan| scan.fetch.is_a_guess() || scan.fetch.picks_among_series())
+        scans.any(|scan| scan.may_be_outgrown())
     }
 
     /// Starts the query, or gives `None` if it must be planned again. Every scan is opened first, because
-    /// once a row has been sent it is too late for that.
-    pub async fn start(&self, session: &Session) -> crate::Result<Option<Batches>> {
+    /// once a row has been sent it is too late for that. Likewise, those that may be outgrown are merged before
+    /// another branch can give a row.
+    pub async fn start(&self, session: &Arc<Session>) -> crate::Result<Option<Batches>> {
         let waiting = self.once.iter().filter(|it| !it.has_begun()).filter_map(|it| it.physical.get());
         let scans = Vec::from_iter(waiting.chain([self]).flat_map(|it| &it.scans));
         let opened = try_join_all(scans.iter().map(|scan| session.view.scan(&scan.fetch.scan))).await?;
-        for (scan, frames) in scans.into_iter().zip(opened) {
+        for (scan, frames) in scans.iter().zip(opened) {
             let Some(frames) = frames else { return Ok(None) };
             *scan.opened.lock() = Some(frames);
         }
-        Ok(Some(execute(self.plan.clone(), session)?.err_into().boxed()))
+        let doubtful = scans.into_iter().filter(|it| it.may_be_outgrown() && it.fetch.is_merged());
+        let settling = Vec::from_iter(doubtful.map(|it| it.clone().settle(session.clone())));
+        if settling.is_empty() {
+            return Ok(Some(execute(self.plan.clone(), session)?.err_into().boxed()));
+        }
+        let (plan, session) = (self.plan.clone(), session.clone());
+        let rows = join_all(settling).map(move |_| execute(plan, &session));
+        Ok(Some(stream::once(rows).try_flatten().err_into().boxed()))
     }
 }
 
@@ -133,29 +185,14 @@ impl OurNodes {
     }
 
     fn scan(&self, node: &ScanNode) -> Arc<dyn ExecutionPlan> {
-        let planned = Arc::new(PlannedScan { fetch: node.fetch.clone(), opened: Mutex::default() });
+        let (fetch, schema, session) =
+            (node.fetch.clone(), node.schema.inner().clone(), self.session.clone());
+        let (room, (opened, settled)) = (self.room.clone(), Default::default());
+        let planned =
+            Arc::new(PlannedScan { fetch: fetch.clone(), schema: schema.clone(), room, opened, settled });
         self.scans.lock().push(planned.clone());
-        self.tables.lock().push(node.fetch.table.clone());
-        let (session, room, schema) = (self.session.clone(), self.room.clone(), node.schema.inner().clone());
-        Operator::plan("Scan", node.fetch.clone(), schema.clone(), Vec::new(), move |_| {
-            let (opened, fetch) = (planned.opened.lock().take(), Fetch::clone(&planned.fetch));
-            let (session, room, schema) = (session.clone(), room.clone(), schema.clone());
-            let batches = async move {
-                let frames = match (opened, &fetch.shuffled) {
-                    (Some(frames), _) => frames,
-                    (None, Some((shuffle, part))) => shuffle.frames(*part, &session).await?,
-                    (None, None) => session.scan_alike(&fetch.table, &fetch.scan).await?,
-                };
-                let frames = if room.most_values.is_some() { counted(room.clone(), frames) } else { frames };
-                let frames = match fetch.is_merged() {
-                    true => held_in(room, frames, &fetch, &session),
-                    false if fetch.is_a_guess() => watched(fetch.clone(), frames, room),
-                    false => frames,
-                };
-                crate::Result::<_>::Ok(fetch.batches(frames, schema, session))
-            };
-            stream::once(batches).try_flatten().err_into().boxed()
-        })
+        self.tables.lock().push(fetch.table.clone());
+        Operator::plan("Scan", fetch, schema, Vec::new(), move |_| planned.rows(session.clone()))
     }
 }
 
@@ -230,10 +267,15 @@ impl ExtensionPlanner for OurNodes {
         if let Some(join) = node.as_any().downcast_ref::<runs::AsOf>() {
             return Ok(Some(join.physical(inputs)));
         }
+        if let Some(extreme) = node.as_any().downcast_ref::<Extreme>() {
+            return Ok(Some(extreme.physical(inputs, &self.session)));
+        }
         if let Some(bridge) = node.as_any().downcast_ref::<Bridge>() {
             return Ok(Some(bridge.physical(inputs, &self.session)));
         }
         let scan = node.as_any().downcast_ref::<ScanNode>().map(|node| self.scan(node));
-        Ok(scan.or_else(|| node.as_any().downcast_ref::<GapFill>().map(|node| node.physical(inputs))))
+        Ok(scan.or_else(|| {
+            node.as_any().downcast_ref::<GapFill>().map(|node| node.physical(inputs, &self.session))
+        }))
     }
 }

@@ -18,7 +18,7 @@ use windlass_base::{ColumnKind, DatabaseId, RollupId};
 use windlass_catalog::TableSchema;
 use windlass_scan::{Output, Scan};
 
-use super::{distinct, ends, latest, partial};
+use super::{distinct, ends, latest, partial, several_distinct};
 use crate::fetch::Fetch;
 use crate::mend::unaliased;
 use crate::push::{Constants, Formulas, Order, Pick, Pusher, Wanted};
@@ -68,7 +68,8 @@ pub(super) fn rewrite(plan: LogicalPlan, must_spill: bool) -> Result<LogicalPlan
                 .or_else(|| groups(aggregate, must_spill))
                 .or_else(|| groups(&distinct::in_one_step(aggregate)?, must_spill))
                 .or_else(|| partial::split(aggregate, !must_spill))
-                .or_else(|| ends::of_each_series(aggregate)),
+                .or_else(|| ends::of_each_series(aggregate))
+                .or_else(|| several_distinct::as_groups(aggregate)),
             LogicalPlan::Sort(sort) => top(sort),
             LogicalPlan::Filter(filter) => {
                 latest::under_row_number(filter).or_else(|| latest::at_latest_time(filter))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{JoinType, ScalarValue};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, LogicalPlan};
 use windlass_base::ColumnId;
 use windlass_gather::named_values;
 use windlass_scan::{Output, TimeBucket, TimeRange};
@@ -126,7 +126,7 @@ pub(super) fn holds_or_filters(plan: &LogicalPlan) -> bool {
 }
 
 /// Whether it keeps the values that it is given.
-fn collects(call: &Expr) -> bool {
+pub(in crate::general) fn collects(call: &Expr) -> bool {
     match unaliased(call) {
         Expr::AggregateFunction(call) => {
             let keeps_points = matches!(Want::of(call), Some(Want::Course(..)));
@@ -207,7 +207,7 @@ pub(super) fn ways_to_divide(plan: &LogicalPlan) -> Vec<Way> {
             scans.iter().map(first_tag).collect::<Option<_>>().into_iter().chain([by_time]).collect()
         }
         (LogicalPlan::Aggregate(aggregate), _) => {
-            let keys = || aggregate.group_expr.iter();
+            let keys = || keys_of_all_sets(aggregate).into_iter().flatten();
             let mut ways = Vec::from_iter(keys().filter_map(|key| keeping_together(&aggregate.input, key)));
             // Only the values themselves could be merged, which one thread would have to do.
             if ways.is_empty()
@@ -244,6 +244,17 @@ pub(super) fn ways_to_divide(plan: &LogicalPlan) -> Vec<Way> {
         ways.map(|scans| Way { held_bytes: held(&scans), scans, is_free, buckets }).collect();
     ways.sort_by_key(|way| way.scans[0].1 == Key::Time);
     ways
+}
+
+/// The keys of `aggregate`, by their places in its result. `None` for one that some of its grouping sets lack.
+fn keys_of_all_sets(aggregate: &Aggregate) -> Vec<Option<&Expr>> {
+    match &aggregate.group_expr[..] {
+        [Expr::GroupingSet(all @ GroupingSet::GroupingSets(sets))] => {
+            let is_in_all = |key: &&Expr| sets.iter().all(|set| set.contains(key));
+            all.distinct_expr().into_iter().map(|key| Some(key).filter(is_in_all)).collect()
+        }
+        keys => keys.iter().map(Some).collect(),
+    }
 }
 
 /// The time that `key` puts into buckets of one width, and those.
@@ -292,7 +303,7 @@ pub(super) fn keeping_together(plan: &LogicalPlan, key: &Expr) -> Option<Scans> 
             Some(plan.inputs().into_iter().map(of_input).collect::<Option<Vec<_>>>()?.concat())
         }
         LogicalPlan::Aggregate(aggregate) => {
-            keeping_together(&aggregate.input, aggregate.group_expr.get(index)?)
+            keeping_together(&aggregate.input, (*keys_of_all_sets(aggregate).get(index)?)?)
         }
         LogicalPlan::Window(window) if partitions_all(&window.window_expr, key) => {
             keeping_together(&window.input, key)

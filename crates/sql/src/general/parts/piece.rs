@@ -51,11 +51,18 @@ impl Piece {
     /// Has the parts run `step` too, whose input is this piece, and returns whether they can.
     pub async fn take_in(&mut self, step: &LogicalPlan, session: &Arc<Session>) -> Result<bool> {
         let is_in_any_order = |call: &Expr| matches!(unaliased(call), Expr::AggregateFunction(it) if it.params.order_by.is_empty());
+        // Each part would hold such values and a copy of them, beside the last stage, which holds those of all.
+        let keeps_values = |call: &Expr| matches!(unaliased(call), Expr::AggregateFunction(it) if it.params.distinct || matches!(it.func.name(), "array_agg" | "string_agg"));
         let can = match step {
             _ if self.first_stage.is_some() || has_subquery(step) => false,
             LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => true,
             LogicalPlan::Sort(sort) => {
                 sort.fetch.is_some() && !sort.expr.iter().any(|key| key.expr.is_volatile())
+            }
+            LogicalPlan::Aggregate(by)
+                if by.group_expr.is_empty() && by.aggr_expr.iter().any(keeps_values) =>
+            {
+                false
             }
             LogicalPlan::Aggregate(by) if by.aggr_expr.iter().all(is_in_any_order) => {
                 self.first_stage = first_stage(step, session).await?;

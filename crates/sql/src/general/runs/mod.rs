@@ -12,6 +12,7 @@ mod pairs;
 mod sides;
 mod sort;
 mod spans;
+mod whole;
 mod window;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub(super) use self::as_of::{AsOf, hold_right_sides};
 use self::lookup::Lookup;
 use self::pairs::Pairs;
 use self::sides::Sides;
+use crate::session::Session;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -61,13 +63,14 @@ pub(super) fn join(
 }
 
 /// `fits` says that all the rows of the plan can be held at once.
-pub(super) fn exploit(plan: Plan, fits: bool) -> Result<Plan> {
+pub(super) fn exploit(plan: Plan, fits: bool, session: &Arc<Session>) -> Result<Plan> {
     let replace = |operator: Plan| {
         let better = match aggregate::by_runs(&operator)? {
             None if fits => sort::by_runs(&operator).or_else(|| {
                 let whole = whole_window(&operator);
                 window::by_partition(whole.as_ref().unwrap_or(&operator)).or(whole)
             }),
+            None => whole::by_columns(&operator, session),
             other => other,
         };
         Ok(better.map_or(Transformed::no(operator), Transformed::yes))

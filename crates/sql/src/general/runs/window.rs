@@ -81,21 +81,30 @@ impl Window {
         let Some(input) = ended.first().map(RecordBatch::schema) else { return Ok(None) };
         let rows: usize = ended.iter().map(RecordBatch::num_rows).sum();
         let held: usize = ended.iter().flat_map(RecordBatch::columns).map(|column| bytes(column)).sum();
-        claim(held + 2 * rows * self.calls.len() * size_of::<u64>())?;
+        claim(held)?;
         let all = concat_batches(&input, &{ ended })?;
         let bounds: Vec<_> = [0].into_iter().chain(starts.iter().copied()).chain([rows]).collect();
-        let mut columns = all.columns().to_vec();
-        for call in &self.calls {
-            if let Some(shifted) = shifted(&**call, &all, &bounds)? {
-                columns.push(shifted);
-                continue;
-            }
-            let results = bounds.windows(2).map(|pair| call.evaluate(&all.slice(pair[0], pair[1] - pair[0])));
-            let results = results.collect::<Result<Vec<ArrayRef>>>()?;
-            columns.push(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
-        }
-        Ok(Some(RecordBatch::try_new(self.schema.clone(), columns)?))
+        let results = of_partitions(&self.calls, &all, &bounds)?;
+        Ok(Some(RecordBatch::try_new(self.schema.clone(), [all.columns(), &results].concat())?))
     }
+}
+
+/// The result of each call, for the partitions of `rows` that lie between `bounds`.
+pub(super) fn of_partitions(
+    calls: &[Arc<dyn WindowExpr>],
+    rows: &RecordBatch,
+    bounds: &[usize],
+) -> Result<Vec<ArrayRef>> {
+    let of_call = |call: &Arc<dyn WindowExpr>| {
+        claim(2 * rows.num_rows() * size_of::<u64>())?;
+        if let Some(shifted) = shifted(&**call, rows, bounds)? {
+            return Ok(shifted);
+        }
+        let results = bounds.windows(2).map(|pair| call.evaluate(&rows.slice(pair[0], pair[1] - pair[0])));
+        let results = results.collect::<Result<Vec<ArrayRef>>>()?;
+        Ok(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+    };
+    calls.iter().map(of_call).collect()
 }
 
 /// The result of `lag` or `lead`, for all the partitions between `bounds` at once. A call for each costs as much as 100 rows.
