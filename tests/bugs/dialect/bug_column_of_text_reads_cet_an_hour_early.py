@@ -16,8 +16,7 @@ from dialect_rig import START, Case, judge
 NINE = 1_751_360_400
 ZONES = {"CET": (10, "+01:00"), "MET": (10, "+01:00"), "EET": (11, "+02:00"), "WET": (9, "+00:00")}
 LINES = [
-    f'log,zone={zone} named="2025-07-01 {hour:02}:00:00 {zone}",spelled="2025-07-01 {hour:02}:00:00 {offset}" {START}'
-    for zone, (hour, offset) in ZONES.items()
+    f'log,zone={zone} named="2025-07-01 {hour:02}:00:00 {zone}",spelled="2025-07-01 {hour:02}:00:00 {offset}" {START}' for zone, (hour, offset) in ZONES.items()
 ]
 TIMES = {
     "cast": "{}::timestamp",
