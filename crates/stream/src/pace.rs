@@ -4,6 +4,8 @@
 //! writes should share one. Waiting only pays if somebody else is coming, though. The rules:
 //!
 //! - Puts begin at least the *linger* apart. So an idle log puts at once.
+//! - Where requests come less than the linger apart, the first of a put waits that long, since it can expect company. None
+//!   waits longer than it might have anyway.
 //! - If nobody wrote while the last put ran, its writers may be all there are, each waiting for its
 //!   answer before it sends again. Once as many have come back, the linger is skipped.
 //! - Whatever the above allow, puts stay within the budget, apart from a short burst.
@@ -24,6 +26,8 @@ const BURST_PUTS: u32 = 32;
 const FULL_BYTES: usize = 1 << 20;
 /// What a bulk load waits beyond the linger, at most. It then makes a quarter of the puts, and takes a fifth less CPU.
 const MAX_BULK_WAIT: Duration = Duration::from_millis(35);
+/// A silence of so many lingers ends a busy time.
+const LONGEST_GAP: u32 = 4;
 
 /// The settings of a [`Pace`].
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +47,10 @@ pub struct Pace {
     pub is_billed: bool,
     /// And whether every recent and waiting request is large.
     pub is_bulk: bool,
+    last_began: Instant,
     linger_until: Instant,
+    /// A moving average of the time from the start of a put to the next request.
+    usual_gap: Duration,
     /// When the puts so far will have been paid for.
     paid_until: Instant,
     /// How many requests the last put answered, if no other had arrived by then.
@@ -52,7 +59,16 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(pacing: Pacing, now: Instant) -> Self {
-        Self { pacing, is_billed: false, is_bulk: false, linger_until: now, paid_until: now, regulars: None }
+        Self {
+            pacing,
+            is_billed: false,
+            is_bulk: false,
+            last_began: now,
+            linger_until: now,
+            usual_gap: pacing.linger * LONGEST_GAP,
+            paid_until: now,
+            regulars: None,
+        }
     }
 
     /// When to put a queue of this many requests and bytes, the oldest of which was sent at `began`.
@@ -72,12 +88,18 @@ impl Pace {
             true => self.linger_until + MAX_BULK_WAIT.min(self.pacing.linger * 7),
             false => after(self.linger_until.saturating_duration_since(now), self.pacing.linger),
         };
-        if all_back { affordable } else { affordable.max(lingered) }
+        let linger = self.pacing.linger;
+        let is_busy = self.usual_gap < linger && began < self.last_began + linger * LONGEST_GAP;
+        let gathered = if is_busy { lingered.max(began + linger) } else { lingered };
+        if all_back { affordable } else { affordable.max(gathered) }
     }
 
-    pub fn began(&mut self, now: Instant) {
+    /// The oldest request of the put came at `arrived`.
+    pub fn began(&mut self, now: Instant, arrived: Instant) {
         let price = self.price();
-        self.linger_until = now + self.pacing.linger;
+        let gap = arrived.saturating_duration_since(self.last_began).min(self.pacing.linger * LONGEST_GAP);
+        self.usual_gap = (self.usual_gap * 15 + gap) / 16;
+        (self.last_began, self.linger_until) = (now, now + self.pacing.linger);
         // Full objects may overdraw the budget, and small ones after them must not wait for that.
         self.paid_until = (self.paid_until.max(now) + price).min(now + price * (BURST_PUTS + 1));
         self.regulars = None;
@@ -116,7 +138,7 @@ mod tests {
         let start = Instant::now();
         let mut pace = pace(PutBudget::Automatic, false, start);
         assert_eq!(pace.due(start, 1, 100, start), start);
-        pace.began(start);
+        pace.began(start, start);
         pace.settled(3, false);
         let now = start + 3 * MS;
         assert_eq!(pace.due(now, 3, 100, now), start + 40 * MS);
@@ -136,10 +158,58 @@ mod tests {
     fn time_lost_elsewhere_shortens_the_wait_by_three_quarters_at_most() {
         let now = Instant::now() + 1000 * MS;
         let mut pace = pace(PutBudget::PerSecond(2.0), false, now);
-        (0..100).for_each(|_| pace.began(now));
+        (0..100).for_each(|_| pace.began(now, now));
         assert_eq!(pace.due(now, 1, 100, now), now + 500 * MS);
         assert_eq!(pace.due(now, 1, 100, now - 150 * MS), now + 350 * MS);
         assert_eq!(pace.due(now, 1, 100, now - 900 * MS), now + 125 * MS);
+    }
+
+    /// The number of puts, and the mean and longest wait, for 10,000 requests that come at random. A put takes two fifths of
+    /// the linger.
+    fn under_random_traffic(per_linger: f64) -> (u32, Duration, Duration) {
+        let (env, mut at) = (windlass_base::Env::seeded(1), Instant::now());
+        let mut pace = pace(PutBudget::Automatic, false, at);
+        let arrivals = Vec::from_iter((0..10_000).map(|_| {
+            at += (40 * MS).mul_f64(-(env.random() as f64 / u64::MAX as f64).ln() / per_linger);
+            at
+        }));
+        let (mut rest, mut puts, mut waits, mut settles) = (&arrivals[..], 0, Vec::new(), None);
+        while let Some(&first) = rest.first() {
+            if let Some((count, at)) = settles {
+                pace.settled(count, at < first);
+            }
+            let due = |count: usize| pace.due(rest[count - 1], count, 100, first).max(rest[count - 1]);
+            let count = (1..rest.len()).find(|&count| due(count) < rest[count]).unwrap_or(rest.len());
+            let now = due(count);
+            pace.began(now, first);
+            waits.extend(rest[..count].iter().map(|&at| now - at));
+            (rest, puts, settles) = (&rest[count..], puts + 1, Some((count, now + 16 * MS)));
+        }
+        (puts, waits.iter().sum::<Duration>() / 10_000, *waits.iter().max().unwrap())
+    }
+
+    #[test]
+    fn a_request_waits_for_company_only_where_it_can_expect_some_and_for_the_linger_at_most() {
+        let (quiet, busy) = (under_random_traffic(0.1), under_random_traffic(2.0));
+        assert!(quiet.1 < MS && quiet.2 <= 40 * MS, "{quiet:?}");
+        // Each put has its first request and two more.
+        assert!(busy.0 < 3600 && busy.2 <= 40 * MS, "{busy:?}");
+    }
+
+    #[test]
+    fn a_lone_client_and_the_first_after_a_silence_do_not_wait_for_company() {
+        let mut now = Instant::now();
+        let mut pace = pace(PutBudget::Automatic, false, now);
+        for _ in 0..100 {
+            assert_eq!(pace.due(now, 1, 100, now), now);
+            pace.began(now, now);
+            pace.settled(1, true);
+            now += 3 * MS;
+        }
+        pace.settled(1, false);
+        assert_eq!(pace.due(now, 1, 100, now), now + 40 * MS);
+        now += 160 * MS;
+        assert_eq!(pace.due(now, 1, 100, now), now);
     }
 
     #[test]
@@ -147,7 +217,7 @@ mod tests {
         let now = Instant::now();
         let mut pace = pace(PutBudget::Automatic, true, now);
         for _ in 0..100 {
-            pace.began(now);
+            pace.began(now, now);
             pace.settled(1, true);
         }
         assert!(pace.due(now, 1, 100, now) > now + 500 * MS);
@@ -162,7 +232,7 @@ mod tests {
             let (mut pace, mut now, mut puts) = (pace(PutBudget::Automatic, is_billed, start), start, 0);
             while now < start + Duration::from_secs(1000) {
                 now = pace.due(now, 1, 100, now);
-                pace.began(now);
+                pace.began(now, now);
                 now += 50 * MS;
                 pace.settled(1, true);
                 puts += 1;

@@ -288,13 +288,11 @@ impl Writer {
                     let given_up =
                         batches.extract_if(.., |it| intake.ledger.is_given_up(it.receiver, BatchId(it.id)));
                     given_up.for_each(|batch| self.refuse(batch.judge, Cause::Overloaded));
-                    if batches.is_empty() {
-                        continue;
-                    }
+                    let Some(arrived) = batches.iter().map(|it| it.arrived).min() else { continue };
                     written.fenced = intake.fence.line_up();
                     written.line_up(&mut batches, intake.next_slot);
                     pace.pacing = self.pacing();
-                    pace.began(now);
+                    pace.began(now, arrived);
                     in_flight.push_back((now, batches.iter().map(|batch| batch.memory.bytes()).sum()));
                     reads.push_back(async move {
                         let has_read = self.read_tail().await;
