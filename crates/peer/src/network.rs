@@ -1,10 +1,13 @@
 //! The interface that the real and the simulated network share.
 
+use std::pin::Pin;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use windlass_base::{ClusterId, Env, Level};
+
+use crate::Caller;
 
 /// The longest request or reply.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
@@ -83,19 +86,24 @@ pub enum CallError {
 }
 
 /// Answers the requests of one [`Service`]. Any `Fn(Bytes) -> impl Future<Output = Bytes>` is one.
-#[async_trait]
 pub trait Handler: Send + Sync + 'static {
-    async fn handle(&self, request: Bytes) -> Bytes;
+    /// Runs as a task of its own.
+    fn handle(&self, request: Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send + '_>>;
+
+    /// Is offered each request first, and gives the caller back unless it can do without a task. It holds up the connection,
+    /// so it must be quick.
+    fn take(&self, _request: &Bytes, caller: Caller) -> Option<Caller> {
+        Some(caller)
+    }
 }
 
-#[async_trait]
 impl<F, R> Handler for F
 where
     F: Fn(Bytes) -> R + Send + Sync + 'static,
     R: Future<Output = Bytes> + Send,
 {
-    async fn handle(&self, request: Bytes) -> Bytes {
-        self(request).await
+    fn handle(&self, request: Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send + '_>> {
+        Box::pin(async move { self(request).await })
     }
 }
 

@@ -7,17 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use futures::FutureExt;
-use futures::future::Shared;
-use tokio::sync::oneshot;
 use windlass_base::{HashMap, Incarnation};
-use windlass_batch::{BatchId, Verdict};
+use windlass_batch::BatchId;
 
-/// Gives a batch its verdict.
-pub type VerdictSender = oneshot::Sender<Verdict>;
-
-/// A verdict to come. It fails if the node stops first.
-pub type Awaited = Shared<oneshot::Receiver<Verdict>>;
+use crate::judge::{Awaited, Judge};
 
 #[derive(Default)]
 pub struct Ledger {
@@ -33,7 +26,7 @@ pub struct Account {
 
 /// Whether a batch has been seen before.
 pub enum Sighting {
-    First(VerdictSender, Awaited),
+    First(Judge, Awaited),
     Again(Awaited),
     /// Its receiver no longer waits for it.
     Forgotten,
@@ -79,7 +72,7 @@ impl Account {
         {
             return Sighting::Again(verdict.clone());
         }
-        let (judge, verdict) = oneshot::channel();
-        Sighting::First(judge, self.verdicts.entry(id).or_insert(verdict.shared()).clone())
+        let (judge, verdict) = Judge::new();
+        Sighting::First(judge, self.verdicts.entry(id).or_insert(verdict).clone())
     }
 }

@@ -27,6 +27,7 @@ mod fence;
 mod gaps;
 pub mod history;
 mod index;
+mod judge;
 mod ledger;
 mod link;
 pub mod message;

@@ -6,6 +6,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use windlass_base::metrics::{Counter, Gauge, Histogram};
@@ -14,7 +16,7 @@ use windlass_blob::Bucket;
 use windlass_catalog::TokenHash;
 use windlass_catalog::wire::Wire;
 use windlass_log::Log;
-use windlass_peer::{Network, Service};
+use windlass_peer::{Caller, Handler, Network, Service};
 
 use crate::awaited::Awaited;
 use crate::cache::SlotCache;
@@ -24,6 +26,9 @@ use crate::message::{Append, Ask, Reply, Request, bytes_of};
 use crate::succession::{Sealing, succeed_departed, take_over};
 use crate::writer::Writer;
 use crate::{Config, Flushed, Parser, plan};
+
+/// Checking a larger batch is worth a task, which another event loop can take.
+const QUICK_BYTES: usize = 64 << 10;
 
 /// How one incarnation writes to streams and reads from them. Clones share everything.
 #[derive(Clone)]
@@ -128,7 +133,7 @@ impl Streams {
         let writers = Arc::new(Writers { node: node.clone(), state: Mutex::default() });
         // The network outlives an incarnation, and must not keep its slots in memory.
         let weak = node.writers.get_or_init(|| Arc::downgrade(&writers)).clone();
-        network.serve(env, Service::Stream, Arc::new(move |message| Writers::handle(weak.clone(), message)));
+        network.serve(env, Service::Stream, Arc::new(Desk(weak)));
         env.spawn(async move {
             let mut topology = writers.node.log.subscribe_topology();
             writers.reconcile();
@@ -176,6 +181,15 @@ impl Node {
         (*time, *count) = (*time + took, count.saturating_add(1));
     }
 
+    pub fn note_verdict(&self, reports_queue: bool) {
+        self.verdicts[usize::from(reports_queue)].fetch_add(1, Relaxed);
+    }
+
+    /// The reply to a request that has no answer here.
+    pub fn elsewhere(&self) -> Bytes {
+        bytes_of(&Reply::Elsewhere(self.log.current().sequence()), 0)
+    }
+
     /// See [`Streams::ask_for_cut`].
     pub fn ask_for_cut(&self, after: Sequence) {
         self.written.send_if_modified(|newest| std::mem::replace(newest, after.max(*newest)) < after);
@@ -183,7 +197,7 @@ impl Node {
 
     /// Of a generation that this node is writing.
     pub fn writer(&self, id: (StreamId, u64)) -> Option<Arc<Writer>> {
-        self.writers.get()?.upgrade()?.state.lock().writers.get(&id).filter(|it| !it.has_ended()).cloned()
+        self.writers.get()?.upgrade()?.open(id)
     }
 
     pub fn note_backlog(&self, stream: StreamId, bytes: u64) {
@@ -240,8 +254,25 @@ impl Writers {
         let (Some(writers), Ok(request)) = (writers.upgrade(), Request::decode(&message)) else {
             return Bytes::new();
         };
-        let elsewhere = || bytes_of(&Reply::Elsewhere(writers.node.log.current().sequence()), 0);
-        writers.answer(request, &message).await.unwrap_or_else(elsewhere)
+        writers.answer(request, &message).await.unwrap_or_else(|| writers.node.elsewhere())
+    }
+
+    /// Takes the caller if that needs no task: for the first copy of a batch of rows, and for a fetch that has nothing to wait
+    /// for, of a generation that this node is writing. Otherwise it leaves no trace.
+    fn take(&self, message: &Bytes, caller: &mut Option<Caller>) -> Option<()> {
+        let Request { stream, generation, sequence, ask } = Request::decode(message).ok()?;
+        let writer = || self.open((stream, generation));
+        match ask {
+            Ask::Append(append) => writer()?.take(append, None, message, caller).map(drop),
+            Ask::Signed { token, append, text: None } => {
+                writer()?.take(append, Some(token), message, caller).map(drop)
+            }
+            Ask::Fetch { wants, barrier: false } => {
+                let rows = writer()?.fetch(&wants, false, sequence).now_or_never()??;
+                caller.take().map(|caller| caller.answer(rows))
+            }
+            _ => None,
+        }
     }
 
     async fn answer(self: &Arc<Self>, request: Request<'_>, message: &Bytes) -> Option<Bytes> {
@@ -292,26 +323,44 @@ impl Writers {
         let (verdict, remark) = match text {
             _ if writer.id() != id => (writer.look_for(&append).await?, None),
             Some(text) => writer.take_text(append, token, message.slice_ref(text)).await?,
-            None => (writer.take(append, token, message).await?, None),
+            None => (writer.take(append, token, message, &mut None)?.verdict().await?, None),
         };
-        let (sequence, settled) = (self.node.log.current().sequence(), writer.settled());
-        let (verdict, congested) = (verdict.code().into(), writer.is_congested());
-        self.node.verdicts[usize::from(congested)].fetch_add(1, Relaxed);
-        let judged = bytes_of(&Reply::Judged { verdict, sequence, settled, congested }, 0);
+        let judged = writer.judged(verdict);
         Some(match remark {
             Some(remark) => bytes_of(&Reply::Remarked { remark: &remark, judged: &judged }, remark.len()),
             None => judged,
         })
     }
 
+    fn open(&self, id: (StreamId, u64)) -> Option<Arc<Writer>> {
+        self.state.lock().writers.get(&id).filter(|it| !it.has_ended()).cloned()
+    }
+
     /// This node's writer of a generation or, failing that, its newest of a later one. A peer may have heard first.
     async fn find(self: &Arc<Self>, id: (StreamId, u64), sequence: Sequence) -> Option<Arc<Writer>> {
-        if let Some(writer) = self.state.lock().writers.get(&id).filter(|writer| !writer.has_ended()) {
-            return Some(writer.clone());
+        if let Some(writer) = self.open(id) {
+            return Some(writer);
         }
         self.node.log.catch_up(sequence).await.ok()?;
         self.reconcile();
         self.state.lock().writers.range(id..=(id.0, u64::MAX)).next_back().map(|(_, writer)| writer.clone())
+    }
+}
+
+struct Desk(Weak<Writers>);
+
+impl Handler for Desk {
+    fn handle(&self, message: Bytes) -> BoxFuture<'_, Bytes> {
+        Writers::handle(self.0.clone(), message).boxed()
+    }
+
+    fn take(&self, message: &Bytes, caller: Caller) -> Option<Caller> {
+        let mut caller = Some(caller);
+        self.0
+            .upgrade()
+            .filter(|_| message.len() <= QUICK_BYTES)
+            .and_then(|it| it.take(message, &mut caller));
+        caller
     }
 }
 

@@ -20,7 +20,7 @@ const HEADER_BYTES: usize = 13;
 /// Most batches and replies fit, and so take one read. Only the pages that a connection has used take memory.
 pub(super) const READ_BYTES: usize = 64 << 10;
 const GATHERED_BYTES: usize = 4 << 10;
-/// Frames waiting to be written, for each connection. Senders wait when it is full.
+/// The most frames in one write, and the most requests that wait to be written on a connection. Further callers wait.
 pub(super) const QUEUE_FRAMES: usize = 256;
 
 const REPLIED: u8 = 0;

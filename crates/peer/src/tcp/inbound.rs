@@ -7,14 +7,14 @@ use std::time::Duration;
 use tokio::io::BufReader;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
+use tokio::task::coop::consume_budget;
 use tokio::time::{sleep, timeout};
 
 use super::frame::{Frame, QUEUE_FRAMES, READ_BYTES};
 use super::handshake::accept;
 use super::socket::Socket;
 use super::{CONNECT_TIMEOUT, Endpoint};
-use crate::services::stopped;
-use crate::{CallError, Service};
+use crate::{CallError, Caller, Service};
 
 /// The pause after a failed accept, which mostly means that the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -43,18 +43,25 @@ pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
 
 async fn serve(endpoint: &Arc<Endpoint>, socket: Socket) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(timeout(CONNECT_TIMEOUT, accept(endpoint, socket)).await??);
-    let (replies, mut queue) = mpsc::channel(QUEUE_FRAMES);
+    // It holds one reply at most for each request that has been read.
+    let (replies, mut queue) = mpsc::unbounded_channel();
     let read = async {
         let mut reader = BufReader::with_capacity(READ_BYTES, reader);
         loop {
             let request = Frame::read(&mut reader).await?;
-            // The handler's own scope ends it, so a second watch on ours would only cost.
-            endpoint.env.detach(answer(endpoint.clone(), request, replies.clone()));
+            let caller = Caller::remote(request.call, replies.clone());
+            match Service::ALL.get(usize::from(request.code)) {
+                Some(&service) => endpoint.services.begin(service, request.body, caller),
+                None => caller.end(Err(CallError::NotSent("it does not know the service".into()))),
+            }
+            // One read may bring thousands of small requests.
+            consume_budget().await;
         }
     };
     let write = async {
-        let (mut frames, mut buffer) = (Vec::new(), Vec::new());
-        while queue.recv_many(&mut frames, QUEUE_FRAMES).await > 0 {
+        let (mut outcomes, mut frames, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
+        while queue.recv_many(&mut outcomes, QUEUE_FRAMES).await > 0 {
+            frames.extend(outcomes.drain(..).map(|(call, outcome)| Frame::reply(call, outcome)));
             Frame::write_all(&mut writer, &mut frames, &mut buffer).await?;
         }
         Ok(())
@@ -64,14 +71,4 @@ async fn serve(endpoint: &Arc<Endpoint>, socket: Socket) -> io::Result<()> {
         ended = write => ended,
         ended = read => ended,
     }
-}
-
-async fn answer(endpoint: Arc<Endpoint>, request: Frame, replies: mpsc::Sender<Frame>) {
-    let outcome = async {
-        let service = Service::ALL.get(usize::from(request.code));
-        let service = service.ok_or_else(|| CallError::NotSent("it does not know the service".into()))?;
-        let (env, handler) = endpoint.services.handler(*service)?;
-        env.run(handler.handle(request.body)).await.ok_or_else(stopped)
-    };
-    let _ = replies.send(Frame::reply(request.call, outcome.await)).await;
 }

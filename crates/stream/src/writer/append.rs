@@ -16,18 +16,20 @@ use futures::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 use windlass_base::{Sequence, insist, obeys};
-use windlass_batch::{BatchId, Cause, Packed, Verdict};
+use windlass_batch::{BatchId, Cause, Packed};
 use windlass_blob::{Created, Hedge};
 use windlass_catalog::{ShardRange, TokenHash};
+use windlass_peer::Caller;
 
 use super::cut::{Cutter, Slot};
 use super::late::{Fence, Written, fingerprints};
-use super::queue::{Queue, Waiting};
+use super::queue::{Backlog, Queue, Waiting};
 use super::{Retirement, Writer};
 use crate::config::{
     BILLED_PUTS_PER_SECOND, BILLED_STREAMS, LEAST_BILLED_PUTS_PER_SECOND, MAX_QUEUED, STALLED,
 };
-use crate::ledger::{Awaited, Ledger, Sighting, VerdictSender};
+use crate::judge::{Awaited, Judge};
+use crate::ledger::{Ledger, Sighting};
 use crate::message::Append;
 use crate::pace::{Pace, Pacing};
 use crate::slot::SlotId;
@@ -53,18 +55,12 @@ const BLANK_AFTER: Duration = Duration::from_secs(5);
 /// A writer remembers one to two points for so many bytes of its cache, which takes about an eighth as much again.
 const CACHE_BYTES_PER_POINT: usize = 512;
 const MIN_POINTS: usize = 4096;
-const CONGESTED_AFTER: Duration = Duration::from_millis(30);
 
 pub(super) struct Intake {
     ledger: Ledger,
     queue: Queue,
     pub closed: bool,
-    /// The store has not taken what it was given, so that more waits than the next slot will take away. Slots that are
-    /// many but small only show that it is far away.
-    is_blocked: bool,
     pub unsettled_since: Option<Instant>,
-    /// When a batch last found no memory.
-    overflowed: Option<Instant>,
     retirement: Option<Retirement>,
     /// The slot that is cut next. It is locked while one is, so a slot that is not counted here yet has a later stamp
     /// than any catalog that this node has had.
@@ -84,9 +80,7 @@ impl Intake {
             ledger: Ledger::default(),
             queue: Queue::default(),
             closed: false,
-            is_blocked: false,
             unsettled_since: None,
-            overflowed: None,
             retirement: None,
             next_slot,
             fence: Fence::default(),
@@ -95,13 +89,15 @@ impl Intake {
 }
 
 impl Writer {
-    /// Judges a batch of this generation, once. `None` if there will be no verdict from here.
-    pub async fn take(
+    /// Judges a batch of this generation, once. `None` if there will be no verdict from here. If this is its first copy, the
+    /// `caller` is taken, and answered with the verdict.
+    pub fn take(
         &self,
         append: Append<'_>,
         token: Option<TokenHash>,
         message: &Bytes,
-    ) -> Option<Verdict> {
+        caller: &mut Option<Caller>,
+    ) -> Option<Awaited> {
         let is_own = append.receiver == self.node.me;
         let mut own = is_own.then(|| self.node.awaited.take_rows(append.id)).into_iter().flatten();
         let parts = append.parts.iter().map(|&(range, rows)| match own.next() {
@@ -112,15 +108,16 @@ impl Writer {
             .collect::<Result<Vec<_>, windlass_base::DecodeError>>()
             .inspect_err(|error| tracing::warn!(%error, "a peer sent rows that cannot be read"))
             .ok()?;
-        let (judge, verdict) = self.sight(&append)?;
-        if let Some(judge) = judge {
+        let (judge, awaited) = self.sight(&append)?;
+        if let Some(mut judge) = judge {
+            judge.answer_to(caller.take(), &self.node);
             self.enqueue(&append, token, append.stamp, parts, judge);
         }
-        verdict.await.ok()
+        Some(awaited)
     }
 
     /// Enters a batch's ID. Only its first copy gets the judge, who must give the verdict.
-    pub(super) fn sight(&self, append: &Append<'_>) -> Option<(Option<VerdictSender>, Awaited)> {
+    pub(super) fn sight(&self, append: &Append<'_>) -> Option<(Option<Judge>, Awaited)> {
         let mut intake = self.intake.lock();
         // Asked under the lock, so that the catalog is at least as new as any that made the ledger forget.
         if self.node.log.current().has_departed(append.receiver) {
@@ -144,7 +141,7 @@ impl Writer {
         token: Option<TokenHash>,
         stamp: Sequence,
         parts: Vec<(ShardRange, Packed)>,
-        judge: VerdictSender,
+        judge: Judge,
     ) {
         let Append { receiver, id, database, not_before, stamp: awaited_at, .. } = *append;
         let (arrived, points) = (Instant::now(), fingerprints(&parts));
@@ -156,7 +153,9 @@ impl Writer {
         let reserve = || {
             let is_fair = intake.queue.bytes_of(database) < budget.limit() / 2;
             let memory = is_fair.then(|| budget.try_reserve(bytes.min(budget.limit() / 2))).flatten();
-            intake.overflowed = memory.is_none().then_some(arrived).or(intake.overflowed);
+            if memory.is_none() {
+                self.congestion.lock().overflowed = Some(arrived);
+            }
             memory.ok_or(Cause::Overloaded)
         };
         let ranges = parts.iter().map(|&(range, _)| range);
@@ -195,11 +194,6 @@ impl Writer {
         self.stirred.notify_one();
     }
 
-    pub(super) fn refuse(&self, judge: VerdictSender, cause: Cause) {
-        self.node.metrics.refused.inc();
-        let _ = judge.send(Verdict::Refused(cause));
-    }
-
     /// Refuses what waits and all that comes later.
     pub(super) fn close_intake(&self, retirement: Option<Retirement>) {
         let mut intake = self.intake.lock();
@@ -210,15 +204,6 @@ impl Writer {
             self.refuse(batch.judge, Cause::Moved);
         }
         self.stirred.notify_one();
-    }
-
-    /// Whether more has waited for a slot, and for longer, than gathering one explains, or more has come than
-    /// fits. A batch takes memory before it can be refused, so only the receivers' windows bound that.
-    pub fn is_congested(&self) -> bool {
-        let intake = self.intake.lock();
-        intake.overflowed.is_some_and(|at| at.elapsed() < CONGESTED_AFTER)
-            || intake.is_blocked
-                && intake.queue.backlog().is_some_and(|it| it.arrived.elapsed() > CONGESTED_AFTER)
     }
 
     /// Forgets the receivers that have departed, and the batches that the others have finished with.
@@ -254,6 +239,8 @@ impl Writer {
         let mut written = Written::new((node.config.cache_bytes / CACHE_BYTES_PER_POINT).max(MIN_POINTS));
         let (mut blank_due, mut held) = (None, FuturesUnordered::new());
         let mut quickest_put = None::<f64>;
+        // They are acknowledged once the room that they leave has been used, so that only a queue that remains is reported.
+        let mut saved = Vec::new();
         loop {
             pace.is_billed = node.bucket.kind().is_billed();
             let now = Instant::now();
@@ -263,13 +250,15 @@ impl Writer {
             let full = is_heavy || in_flight.len() >= MAX_IN_FLIGHT;
             let wake = {
                 let mut intake = self.intake.lock();
-                let fills_slot = intake.queue.backlog().is_some_and(|it| it.bytes >= MAX_SLOT_BYTES);
-                intake.is_blocked = stalled || is_heavy || full && fills_slot;
+                let is_blocked = |it: &Backlog| stalled || is_heavy || full && it.bytes >= MAX_SLOT_BYTES;
+                self.congestion.lock().blocked_since =
+                    intake.queue.backlog().filter(is_blocked).map(|it| it.arrived);
                 intake.unsettled_since = in_flight.front().map(|&(began, _)| began);
                 if in_flight.is_empty()
                     && held.is_empty()
                     && let Some(retirement) = intake.retirement.take()
                 {
+                    self.acknowledge(&mut saved);
                     return Stop::Retired(retirement);
                 }
                 pace.is_bulk = intake.queue.is_bulk();
@@ -302,6 +291,7 @@ impl Writer {
                 }
                 wake
             };
+            self.acknowledge(&mut saved);
             tokio::select! {
                 biased;
                 Some((slot, won)) = puts.next() => {
@@ -321,7 +311,7 @@ impl Writer {
                         self.end_of_rows.send_replace((slot.index.slot + 1, slot.index.stamp));
                     }
                     self.settle(slot.index, &slot.plain_bytes, slot.object);
-                    slot.judges.into_iter().for_each(|judge| _ = judge.send(Verdict::Saved));
+                    saved = slot.judges;
                 }
                 Some((read, batches)) = reads.next() => {
                     let (mut batches, slot): (Vec<_>, _) = (batches, self.intake.lock().next_slot);

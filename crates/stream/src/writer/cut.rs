@@ -11,7 +11,7 @@ use windlass_catalog::{Catalog, Position, ShardRange};
 use super::Writer;
 use super::late::is_overtaken_by_deletion;
 use super::queue::Waiting;
-use crate::ledger::VerdictSender;
+use crate::judge::Judge;
 use crate::slot::{Head, Part, SUMMARY_SLOTS, SlotIndex, Trail};
 
 /// A trail has at most this many ranges, of about ten bytes each.
@@ -23,7 +23,7 @@ pub(super) struct Slot {
     pub object: Bytes,
     /// The size of each part's rows once they are unpacked.
     pub plain_bytes: Vec<u32>,
-    pub judges: Vec<VerdictSender>,
+    pub judges: Vec<Judge>,
     _memory: Vec<Reservation>,
 }
 

@@ -12,6 +12,7 @@ mod queue;
 mod receipts;
 mod text;
 mod trim;
+mod verdicts;
 mod watched;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub use self::cut::stale_rows;
 use self::feed::Feed;
 use self::inherit::Latest;
 pub use self::text::{Parsed, Parser, Parsing, Referred};
+use self::verdicts::Congestion;
 pub(crate) use self::watched::WATCH_HELD;
 use crate::history::Holes;
 use crate::slot::landmark;
@@ -43,6 +45,7 @@ pub(crate) struct Writer {
     /// Ends when the catalog shows that the generation has.
     env: Env,
     intake: Mutex<Intake>,
+    congestion: Mutex<Congestion>,
     /// A batch has joined the queue, or the intake has closed.
     stirred: Notify,
     feed: Mutex<Feed>,
@@ -73,6 +76,7 @@ impl Writer {
             node: node.clone(),
             env: node.env.child(),
             intake: Mutex::new(Intake::new(generation.first_slot)),
+            congestion: Mutex::default(),
             stirred: Notify::new(),
             feed: Mutex::new(Feed::new(stream.floor)),
             settled: watch::Sender::new(generation.first_slot),

@@ -7,7 +7,7 @@ use windlass_base::{DatabaseId, Incarnation, Reservation, Sequence};
 use windlass_batch::Packed;
 use windlass_catalog::{ShardRange, TokenHash};
 
-use crate::ledger::VerdictSender;
+use crate::judge::Judge;
 
 /// So many batches in a row, each of this size, are a bulk load. A fleet's large batches come among many small ones.
 const BULK_BATCHES: u32 = 16;
@@ -31,7 +31,7 @@ pub(super) struct Waiting {
     pub shares_point: bool,
     /// Whether it has outwaited the orders that were announced when it arrived.
     pub was_held: bool,
-    pub judge: VerdictSender,
+    pub judge: Judge,
     pub memory: Reservation,
     pub arrived: Instant,
     /// When it arrived at its receiver.

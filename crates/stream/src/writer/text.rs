@@ -50,8 +50,8 @@ impl Writer {
         token: Option<TokenHash>,
         text: Bytes,
     ) -> Option<(Verdict, Option<Vec<u8>>)> {
-        let (judge, verdict) = self.sight(&append)?;
-        let Some(judge) = judge else { return Some((verdict.await.ok()?, None)) };
+        let (judge, awaited) = self.sight(&append)?;
+        let Some(judge) = judge else { return Some((awaited.verdict().await?, None)) };
         let Append { database, stamp: seen, waited, .. } = append;
         // A home that is behind has more from this receiver in its socket, which tells whether the client still waits.
         yield_now().await;
@@ -66,13 +66,13 @@ impl Writer {
         let Parsed { stamp, parts, on_saved } = match rows {
             Ok(parsed) => parsed,
             Err(cause) => {
-                let _ = judge.send(Verdict::Refused(cause));
-                return Some((verdict.await.ok()?, remark));
+                self.give(judge, Verdict::Refused(cause));
+                return Some((awaited.verdict().await?, remark));
             }
         };
         let parts = pack(&self.node.log.current(), parts.iter().map(|(range, rows)| (*range, rows)));
         self.enqueue(&append, token, stamp, parts, judge);
-        let verdict = verdict.await.ok()?;
+        let verdict = awaited.verdict().await?;
         Some((verdict, if verdict == Verdict::Saved { on_saved() } else { remark }))
     }
 
