@@ -1,12 +1,15 @@
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use windlass_base::{ClusterId, Env, Level};
-use windlass_peer::{CallError, MAX_KEPT_CONNECTIONS, Network, Service, TcpConfig, TcpNetwork};
+use windlass_peer::{
+    CallError, Caller, Handler, MAX_KEPT_CONNECTIONS, Network, Service, TcpConfig, TcpNetwork,
+};
 use windlass_tls::Certificates;
 
 async fn node(env: &Env, secret: &str, cluster: u128) -> Arc<TcpNetwork> {
@@ -71,6 +74,55 @@ async fn a_request_that_reached_a_handler_is_never_called_unsent() {
         scope.cancel();
     });
     assert!(matches!(outcome, Err(CallError::Lost(_))));
+}
+
+/// Hands over the callers of requests that begin with an even byte, and echoes the others.
+struct Collector(mpsc::UnboundedSender<(Bytes, Caller)>);
+
+impl Handler for Collector {
+    fn handle(&self, request: Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send + '_>> {
+        Box::pin(async { request })
+    }
+
+    fn take(&self, request: &Bytes, caller: Caller) -> Option<Caller> {
+        if request[0] % 2 == 1 {
+            return Some(caller);
+        }
+        assert!(self.0.send((request.clone(), caller)).is_ok());
+        None
+    }
+}
+
+#[tokio::test]
+async fn callers_that_were_taken_hold_up_no_call_and_each_has_its_own_outcome() {
+    const CALLS: u16 = 2000;
+    let env = Env::system();
+    let (a, b, (hand_over, mut taken)) =
+        (node(&env, "s", 1).await, node(&env, "s", 1).await, mpsc::unbounded_channel());
+    b.serve(&env, Service::Stream, Arc::new(Collector(hand_over)));
+    let body = |number: u16| Bytes::copy_from_slice(&number.to_le_bytes());
+    for from in [&a, &b] {
+        let call = |number| {
+            let (from, to, request) = (from.clone(), b.address().clone(), body(number));
+            (number, env.spawn(async move { from.call(&to, Service::Stream, request).await }))
+        };
+        let (held, echoed): (Vec<_>, Vec<_>) = (0..CALLS).map(call).partition(|it| it.0 % 2 == 0);
+        for (number, outcome) in echoed {
+            assert_eq!(outcome.await, Ok(Ok(body(number))));
+        }
+        let mut callers = Vec::new();
+        while callers.len() < held.len() {
+            callers.extend(taken.recv().await);
+        }
+        let kept = callers.into_iter().rev().filter(|(request, _)| request[0] % 4 == 0);
+        std::thread::spawn(|| kept.for_each(|(request, caller)| caller.answer(request)));
+        for (number, outcome) in held {
+            match outcome.await.unwrap() {
+                Ok(reply) => assert_eq!((reply, number % 4), (body(number), 0)),
+                Err(error) => assert!(matches!(error, CallError::Lost(_)) && number % 4 == 2, "{error}"),
+            }
+        }
+    }
 }
 
 #[tokio::test]
