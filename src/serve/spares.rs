@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -34,7 +34,7 @@ pub struct SpareFiles {
 }
 
 enum Job {
-    Keep { id: SlotId, object: Bytes, _done: oneshot::Sender<()>, _room: OwnedSemaphorePermit },
+    Keep { id: SlotId, object: Bytes, _room: OwnedSemaphorePermit },
     Won { id: SlotId, _done: oneshot::Sender<()> },
     Release(Generation, u64),
 }
@@ -56,12 +56,10 @@ impl SpareFiles {
 }
 
 impl Spares for SpareFiles {
-    fn keep(&self, id: SlotId, object: Bytes) -> BoxFuture<'static, ()> {
-        let (_done, done) = oneshot::channel();
+    fn keep(&self, id: SlotId, object: Bytes) {
         if let Ok(_room) = self.room.clone().try_acquire_many_owned(object.len() as u32) {
-            let _ = self.jobs.send(Job::Keep { id, object, _done, _room });
+            let _ = self.jobs.send(Job::Keep { id, object, _room });
         }
-        done.map(drop).boxed()
     }
 
     fn note_won(&self, id: SlotId) -> BoxFuture<'static, ()> {
@@ -105,44 +103,70 @@ fn win(id: SlotId) -> [u8; 8] {
     id.slot.wrapping_add(1).to_le_bytes()
 }
 
+/// The files of one generation, each open from its first use on.
+#[derive(Default)]
+struct Open {
+    newest: u64,
+    /// Each with its length.
+    spares: [Option<(File, usize)>; SPARE_SLOTS as usize],
+    wins: Option<File>,
+}
+
+impl Open {
+    /// The slot's key, a newline, and its bytes. Truncating the file first would have ext4 flush it when it is closed.
+    fn keep(&mut self, folder: &Path, id: SlotId, object: &[u8]) -> io::Result<()> {
+        let (place, key) = (&mut self.spares[(id.slot % SPARE_SLOTS) as usize], id.key() + "\n");
+        self.newest = id.slot;
+        let (file, old_length) = match place.take() {
+            Some(known) => known,
+            None => (create(folder, &file(folder, (id.stream, id.generation), id.slot))?, usize::MAX),
+        };
+        file.write_all_at(key.as_bytes(), 0)?;
+        file.write_all_at(object, key.len() as u64)?;
+        let length = key.len() + object.len();
+        if length < old_length {
+            file.set_len(length as u64)?;
+        }
+        *place = Some((file, length));
+        Ok(())
+    }
+
+    fn note_won(&mut self, folder: &Path, id: SlotId) -> io::Result<()> {
+        let open = || create(folder, &file_of_wins(folder, (id.stream, id.generation)));
+        let file = self.wins.take().map_or_else(open, Ok)?;
+        self.wins.insert(file).write_all_at(&win(id), place_of_win(id))
+    }
+}
+
+fn create(folder: &Path, path: &Path) -> io::Result<File> {
+    let open = || File::options().write(true).create(true).truncate(false).open(path);
+    open().or_else(|_| fs::create_dir_all(folder).and_then(|()| open()))
+}
+
 fn work(folder: &Path, queue: Receiver<Job>) {
-    let (mut newest, mut has_failed) = (HashMap::<Generation, u64>::new(), false);
+    let (mut open, mut has_failed) = (HashMap::<Generation, Open>::new(), false);
     for job in queue {
         match &job {
             Job::Keep { id, object, .. } => {
-                let generation = (id.stream, id.generation);
-                let is_first = newest.insert(generation, id.slot).is_none();
-                let kept = if is_first { fs::create_dir_all(folder) } else { Ok(()) }
-                    .and_then(|()| write(&file(folder, generation, id.slot), *id, object));
-                if let Err(error) = kept
+                if let Err(error) =
+                    open.entry((id.stream, id.generation)).or_default().keep(folder, *id, object)
                     && !std::mem::replace(&mut has_failed, true)
                 {
                     tracing::warn!(%error, dir = %folder.display(), "cannot keep a spare of a slot");
                 }
             }
             // Without the note, the spare only cannot prove a loss.
-            Job::Won { id, .. } if newest.contains_key(&(id.stream, id.generation)) => {
-                let path = file_of_wins(folder, (id.stream, id.generation));
-                let file = File::options().write(true).create(true).truncate(false).open(path);
-                _ = file.and_then(|it| it.write_all_at(&win(*id), place_of_win(*id)));
+            Job::Won { id, .. } => {
+                _ = open.get_mut(&(id.stream, id.generation)).map(|it| it.note_won(folder, *id))
             }
-            Job::Release(generation, end) if newest.get(generation).is_some_and(|slot| slot < end) => {
-                newest.remove(generation);
+            Job::Release(generation, end) if open.get(generation).is_some_and(|it| it.newest < *end) => {
+                open.remove(generation);
                 (0..SPARE_SLOTS).for_each(|slot| _ = fs::remove_file(file(folder, *generation, slot)));
                 _ = fs::remove_file(file_of_wins(folder, *generation));
             }
-            Job::Won { .. } | Job::Release(..) => {}
+            Job::Release(..) => {}
         }
     }
-}
-
-/// The slot's key, a newline, and its bytes. Truncating the file first would have ext4 flush it when it is closed.
-fn write(path: &Path, id: SlotId, object: &[u8]) -> io::Result<()> {
-    let (mut file, key) =
-        (File::options().write(true).create(true).truncate(false).open(path)?, id.key() + "\n");
-    file.write_all(key.as_bytes())?;
-    file.write_all(object)?;
-    file.set_len((key.len() + object.len()) as u64)
 }
 
 fn read(path: &Path) -> Option<(SlotId, Bytes)> {
@@ -159,14 +183,15 @@ mod tests {
     async fn the_next_process_finds_the_last_slots_of_each_generation_that_was_not_released() {
         let dir = tempfile::tempdir().unwrap();
         let (spares, stream) = (SpareFiles::open(dir.path()), StreamId(1));
-        let spare =
-            |generation, slot| (SlotId { stream, generation, slot }, vec![b'\n'; 99 - slot as usize].into());
-        let keep = async |(id, object)| spares.keep(id, object).await;
-        keep(spare(1, 0)).await;
+        let spare = |generation, slot| {
+            (SlotId { stream, generation, slot }, vec![b'\n'; slot as usize * 37 % 99].into())
+        };
+        let keep = |(id, object)| spares.keep(id, object);
+        keep(spare(1, 0));
         spares.release((stream, 1), 1);
         for slot in 1..30 {
             spares.release((stream, 2), slot - 1);
-            keep(spare(2, slot)).await;
+            keep(spare(2, slot));
             spares.note_won(spare(2, slot - 1).0).await;
         }
         let next = SpareFiles::open(dir.path());

@@ -29,7 +29,8 @@ use crate::writer::MAX_IN_FLIGHT;
 
 /// A generation needs spares of so many of its last slots. Of any before, the last one says that it had settled.
 pub const SPARE_SLOTS: u64 = MAX_IN_FLIGHT as u64 + 1;
-/// The longest that a slot waits for its spare, from the start of its put. A failing disk stops no write.
+/// A slot waits this long for its spare, from the start of its put, and as long again for the note that it has won. A failing
+/// disk stops no write.
 const SPARE_PATIENCE: Duration = Duration::from_millis(20);
 
 /// A writer that was paused for longer may have won the key of a seal that had been trimmed.
@@ -41,10 +42,10 @@ pub const SEALED_OVER: &str = "cluster/sealed-over/";
 
 /// Where a node keeps spares. They need only outlast its process, and may come back damaged. Calls take effect in order.
 pub trait Spares: Debug + Send + Sync {
-    /// Resolves once the spare would outlast a crash, or has been given up.
-    fn keep(&self, id: SlotId, object: Bytes) -> BoxFuture<'static, ()>;
+    /// Runs beside the put of the slot, and may be given up.
+    fn keep(&self, id: SlotId, object: Bytes);
 
-    /// Resolves in the same way, once it is noted that the store has taken the slot.
+    /// Notes that the store has taken the slot. Resolves once that would outlast a crash, and so would the spare.
     fn note_won(&self, id: SlotId) -> BoxFuture<'static, ()>;
 
     /// Whether the last process has noted that.
@@ -59,17 +60,10 @@ pub trait Spares: Debug + Send + Sync {
     fn discard_left(&self);
 }
 
-/// Runs beside the put of a slot.
-pub(crate) async fn keep(spares: Option<&dyn Spares>, id: SlotId, object: &Bytes) {
-    if let Some(spares) = spares {
-        let _ = timeout(SPARE_PATIENCE, spares.keep(id, object.clone())).await;
-    }
-}
-
 /// Runs between the put of a slot, which `took` so long, and its acknowledgements.
 pub(crate) async fn note_won(spares: Option<&dyn Spares>, id: SlotId, took: Duration) {
     if let Some(spares) = spares.filter(|_| took < LONGEST_TELLING_PUT) {
-        let _ = timeout(SPARE_PATIENCE, spares.note_won(id)).await;
+        let _ = timeout(SPARE_PATIENCE + SPARE_PATIENCE.saturating_sub(took), spares.note_won(id)).await;
     }
 }
 

@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
-use windlass_base::{Sequence, insist, obeys};
+use windlass_base::{EventLoop, Sequence, insist, obeys};
 use windlass_batch::{BatchId, Cause, Packed};
 use windlass_blob::{Created, Hedge};
 use windlass_catalog::{ShardRange, TokenHash};
@@ -47,8 +47,8 @@ const STORE_BYTES_PER_SECOND: f64 = 400e6;
 const QUICKEST_PUT_FADES: f64 = 1.0002;
 /// What a waiting batch takes besides its rows.
 const BATCH_OVERHEAD_BYTES: usize = 256;
-/// With more streams than this, each gathers its batches for longer.
-const UNHURRIED_STREAMS: f64 = 4.0;
+/// Each stream's linger grows with the root of their number, except between these two.
+const UNHURRIED_STREAMS: (f64, f64) = (4.0, 16.0);
 const COPY_AFTER: Duration = Duration::from_millis(100);
 /// After this long without a slot, a blank one names the last, whose loss would otherwise pass for the stream's end.
 const BLANK_AFTER: Duration = Duration::from_secs(5);
@@ -221,8 +221,9 @@ impl Writer {
     fn pacing(&self) -> Pacing {
         let (config, streams) = (&self.node.config, self.carrying_streams.load(Relaxed).max(1) as f64);
         let share = BILLED_PUTS_PER_SECOND * f64::from(BILLED_STREAMS) / streams;
+        let (few, many) = UNHURRIED_STREAMS;
         Pacing {
-            linger: config.linger.mul_f64((streams / UNHURRIED_STREAMS).max(1.0).sqrt()),
+            linger: config.linger.mul_f64((streams.min(few) * (streams / many).max(1.0)).sqrt()),
             budget: config.budget,
             billed_puts: share.clamp(LEAST_BILLED_PUTS_PER_SECOND, BILLED_PUTS_PER_SECOND),
             billed_full_bytes: MAX_SLOT_BYTES,
@@ -230,6 +231,8 @@ impl Writer {
     }
 
     pub(super) async fn append(&self) -> Stop {
+        // That of the reads of the tail. On a crowd's beat, each step to another loop and back would cost a slot two.
+        EventLoop::default().keep_this_task();
         let (node, pacing) = (&*self.node, self.pacing());
         let (mut pace, hedge) = (Pace::new(pacing, Instant::now()), Mutex::new(Hedge::new(COPY_AFTER, 2)));
         let (mut cutter, mut reads, mut puts) =
@@ -367,7 +370,8 @@ impl Writer {
             }
         };
         let began = Instant::now();
-        let (created, ()) = futures::join!(created, spare::keep(spares, id, &slot.object));
+        spares.inspect(|spares| spares.keep(id, slot.object.clone()));
+        let created = created.await;
         if matches!(created, Created::Won(_)) {
             spare::note_won(spares, id, began.elapsed()).await;
         }
