@@ -115,7 +115,7 @@ async fn callers_that_were_taken_hold_up_no_call_and_each_has_its_own_outcome() 
             callers.extend(taken.recv().await);
         }
         let kept = callers.into_iter().rev().filter(|(request, _)| request[0] % 4 == 0);
-        std::thread::spawn(|| kept.for_each(|(request, caller)| caller.answer(request)));
+        env.compute(|| kept.for_each(|(request, caller)| caller.answer(request))).await;
         for (number, outcome) in held {
             match outcome.await.unwrap() {
                 Ok(reply) => assert_eq!((reply, number % 4), (body(number), 0)),
