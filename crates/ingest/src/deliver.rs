@@ -16,7 +16,7 @@ use windlass_catalog::{Catalog, Database, Shard};
 use windlass_stream::{Batch, Content, Sender};
 
 use crate::piece::Piece;
-use crate::progress::{Obstacle, Progress};
+use crate::progress::{Headway, Obstacle, Progress};
 use crate::receiver::Shared;
 
 /// A first copy sent this close to the deadline would mostly turn a clean failure into an unknown one.
@@ -75,7 +75,7 @@ pub(crate) async fn deliver(
         let slice = Piece::new(parcel.rows.take_front(SLICE_BYTES), sent);
         sent += slice.rows.len();
         match deliver_slice(shared, &parcel, slice, is_allowed, progress).await {
-            Delivered::Saved => {}
+            Delivered::Saved => progress.note_headway(Headway::Saved(sent)),
             Delivered::Stale(places) => {
                 return Delivered::Stale(places.into_iter().chain(sent as u32..count as u32).collect());
             }

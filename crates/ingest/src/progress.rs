@@ -1,9 +1,10 @@
 //! How far a write got, which decides what its failure means.
 
+use std::pin::Pin;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use windlass_base::{Backoff, DatabaseId, Env, Sequence};
 use windlass_batch::{Premise, Row};
 use windlass_catalog::Catalog;
@@ -16,6 +17,17 @@ use crate::resolve::Places;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// Judging and saving millions of lines takes seconds, and would take as long again if they were sent again. So a request
+/// that makes [`Headway`] may take up to a second more for each so many.
+const LINES_PER_EXTRA_SECOND: usize = 200_000;
+
+/// How far a request has come: up to the line at an offset, or up to a row. Doing something again is no headway.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Headway {
+    Parsed(usize),
+    Judged(usize),
+    Saved(usize),
+}
 
 /// What last stood in a write's way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +73,10 @@ impl Obstacle {
 
 /// Kept outside the work itself, so that it is right wherever the work is cut off.
 pub(crate) struct Progress {
-    deadline: Instant,
+    /// What the request had left when it came here.
+    patience: Duration,
+    /// No headway puts the deadline off beyond this.
+    last_deadline: Instant,
     began: Instant,
     state: Mutex<State>,
     pub premise: Option<Premise>,
@@ -69,6 +84,8 @@ pub(crate) struct Progress {
 }
 
 struct State {
+    deadline: Instant,
+    headway: Headway,
     /// The batches that were sent, less those known not to have been taken.
     exposed: usize,
     added_schema: bool,
@@ -85,7 +102,10 @@ struct State {
 
 impl Progress {
     pub fn new(patience: Duration, waited: Duration) -> Self {
+        let (now, patience) = (Instant::now(), patience.saturating_sub(waited));
         let state = State {
+            deadline: now + patience,
+            headway: Headway::Parsed(0),
             exposed: 0,
             added_schema: false,
             untouched: Vec::new(),
@@ -95,18 +115,37 @@ impl Progress {
             obstacle: Obstacle::ReceiverOverloaded,
             backoff: Backoff::new(FIRST_PAUSE, LONGEST_PAUSE),
         };
-        let now = Instant::now();
-        let (deadline, began) =
-            (now + patience.saturating_sub(waited), now.checked_sub(waited).unwrap_or(now));
-        Self { deadline, began, state: Mutex::new(state), premise: None, author: Author::default() }
+        let (last_deadline, began) = (state.deadline, now.checked_sub(waited).unwrap_or(now));
+        let (state, author) = (Mutex::new(state), Author::default());
+        Self { patience, last_deadline, began, state, premise: None, author }
     }
 
     pub fn deadline(&self) -> Instant {
-        self.deadline
+        self.state.lock().deadline
     }
 
-    pub fn extend(&mut self, extra: Duration) {
-        self.deadline += extra;
+    pub fn allow_for(&mut self, lines: usize) {
+        self.last_deadline += Duration::from_secs((lines / LINES_PER_EXTRA_SECOND) as u64);
+    }
+
+    /// A request of many lines waits no longer than any other, counted from its last headway.
+    pub fn note_headway(&self, headway: Headway) {
+        let mut state = self.state.lock();
+        if state.deadline < self.last_deadline && headway > state.headway {
+            state.headway = headway;
+            state.deadline = self.last_deadline.min(Instant::now() + self.patience);
+        }
+    }
+
+    /// Runs `work` until the deadline, which that may put off.
+    pub async fn in_time<F: Future>(&self, mut work: Pin<&mut F>) -> Option<F::Output> {
+        loop {
+            let deadline = self.deadline();
+            match timeout_at(deadline, work.as_mut()).await {
+                Err(_) if self.deadline() > deadline => {}
+                outcome => return outcome.ok(),
+            }
+        }
     }
 
     pub fn waited(&self) -> Duration {
@@ -129,7 +168,7 @@ impl Progress {
 
     /// Whether nothing has been sent, and less than `last_call` is left.
     pub fn is_too_late(&self, last_call: Duration) -> bool {
-        !self.is_exposed() && Instant::now() + last_call > self.deadline
+        !self.is_exposed() && Instant::now() + last_call > self.deadline()
     }
 
     pub fn note_added_schema(&self) {
@@ -235,4 +274,29 @@ impl Progress {
             Outcome::Unavailable(format!("{reason}; nothing was saved, so send it again"))
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_headway_puts_the_deadline_off_and_only_by_what_the_lines_allow() {
+    use Headway::{Judged, Parsed, Saved};
+    // One step is taken each second, and then the request waits.
+    let seconds_until_given_up = async |lines, steps: &[Headway]| {
+        let mut progress = Progress::new(Duration::from_secs(4), Duration::ZERO);
+        progress.allow_for(lines);
+        let work = async {
+            for &step in steps {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                progress.note_headway(step);
+            }
+            std::future::pending::<()>().await;
+        };
+        assert!(progress.in_time(std::pin::pin!(work)).await.is_none());
+        progress.waited().as_secs()
+    };
+    let onwards = [Parsed(9), Judged(5), Judged(9), Saved(1), Saved(2)];
+    assert_eq!(seconds_until_given_up(5_000_000, &[]).await, 4);
+    assert_eq!(seconds_until_given_up(5_000_000, &onwards).await, 9);
+    assert_eq!(seconds_until_given_up(5_000_000, &[Judged(9), Judged(9), Parsed(99), Judged(5)]).await, 5);
+    assert_eq!(seconds_until_given_up(400_000, &onwards).await, 6);
+    assert_eq!(seconds_until_given_up(199_999, &onwards).await, 4);
 }

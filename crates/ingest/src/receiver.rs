@@ -1,12 +1,13 @@
 //! One write from start to finish.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use windlass_base::metrics::Counter;
 use windlass_base::{Budget, DatabaseId, Env, Sequence};
 use windlass_batch::Premise;
@@ -29,10 +30,6 @@ use crate::resolve::resolve;
 use crate::room::Room;
 use crate::tickets::Tickets;
 use crate::{Outcome, WriteOptions};
-
-/// Judging millions of lines takes seconds, and would take as long again if they were sent again. So a request
-/// has a second more for each so many.
-const LINES_PER_EXTRA_SECOND: usize = 200_000;
 
 #[derive(Clone, Debug)]
 pub struct ReceiverConfig {
@@ -305,7 +302,7 @@ impl Shared {
         let Some(_memory) = self.room.reserve(target.name(), bytes) else {
             return progress.fail(Obstacle::ReceiverOverloaded);
         };
-        progress.extend(Duration::from_secs((lines / LINES_PER_EXTRA_SECOND) as u64));
+        progress.allow_for(lines);
         let request = Request {
             database: target.name(),
             input,
@@ -317,10 +314,10 @@ impl Shared {
             first_catalog: &self.log.current(),
             permit,
         };
-        let writing = timeout_at(progress.deadline(), self.write(&request, target, rest, &progress));
-        match self.env.run(writing).await {
-            Some(Ok(outcome)) => outcome,
-            Some(Err(_)) => progress.give_up(),
+        let writing = pin!(self.write(&request, target, rest, &progress));
+        match self.env.run(progress.in_time(writing)).await {
+            Some(Some(outcome)) => outcome,
+            Some(None) => progress.give_up(),
             None => progress.fail(Obstacle::Departed),
         }
     }

@@ -28,7 +28,7 @@ use crate::deliver::Parcel;
 use crate::expiry::{self, Unexpired};
 use crate::input::{Encoders, Input};
 use crate::plan::{Asks, Need, Plan};
-use crate::progress::{Obstacle, Progress};
+use crate::progress::{Headway, Obstacle, Progress};
 use crate::receiver::{Request, Shared};
 use crate::refer::LARGE_BYTES;
 use crate::refusals::Refusals;
@@ -238,6 +238,7 @@ impl<'a> Resolution<'a> {
                     });
                     if end > turn_ends {
                         turn_ends = end + turn;
+                        self.progress.note_headway(Headway::Parsed(end));
                         yield_now().await;
                     }
                     next = next_line(body, end);
@@ -399,6 +400,7 @@ impl<'a> Resolution<'a> {
         let waiting = self.deferred[self.settled..].iter_mut().filter(|line| line.state == State::Waiting);
         for (index, deferred) in waiting.take(lines).enumerate() {
             if index % DEFERRED_LINES_PER_TURN == DEFERRED_LINES_PER_TURN - 1 {
+                self.progress.note_headway(Headway::Judged(deferred.start));
                 yield_now().await;
             }
             layouts.waived_since = deferred.has_begun.then_some(first_catalog);
