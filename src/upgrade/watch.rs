@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use windlass_base::Env;
 use windlass_catalog::{Catalog, Change, Hold};
 use windlass_node::{Node, Session};
 use windlass_roll::{
@@ -23,11 +24,17 @@ const RETRY_AFTER: Duration = Duration::from_secs(30);
 const WINDOWS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)];
 
 /// Runs for as long as the node does.
-pub async fn run(node: Node, access: Access) {
+pub async fn run(env: Env, node: Node, access: Access) {
+    let mut without_seat = None;
     loop {
-        sleep(LOOK_EVERY).await;
+        env.doze(LOOK_EVERY).await;
         let Some(session) = node.session() else { continue };
-        let Some(seat) = seat_of(&session) else { continue };
+        // A seat depends on members, levels and holds, and a change of any is one of the topology.
+        let state = Some((session.incarnation, session.log.current().topology_sequence()));
+        let Some(seat) = (state != without_seat).then(|| seat_of(&session)).flatten() else {
+            without_seat = state;
+            continue;
+        };
         match async { Fleet::open(access.client()?).await }.await {
             Ok(fleet) => watch(&session, fleet, seat).await,
             Err(error) => {

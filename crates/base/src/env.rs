@@ -40,6 +40,11 @@ pub trait Host: Send + Sync + 'static {
     fn uptime(&self) -> Option<Uptime> {
         None
     }
+    /// From when the first event loop's timers count, if it is a real one. Tokio keeps them in slots of 64 ms, and wakes at
+    /// the start of a slot to sort its timers. So one that is due just then takes one wake-up, and any other two.
+    fn timers_began(&self) -> Option<Instant> {
+        None
+    }
     fn random(&self) -> u64;
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// The same, with what to call the task if it holds up others.
@@ -139,23 +144,24 @@ impl Env {
 
     fn with_metrics(host: Arc<dyn Host>, metrics: Metrics) -> Self {
         Self(Arc::new(Shared {
+            first_beat: host.timers_began().unwrap_or_else(Instant::now),
             host,
             scope: CancellationToken::new(),
             metrics: Arc::new(metrics),
-            first_beat: Instant::now(),
             clock_error: Arc::default(),
         }))
     }
 
     /// The real machine. Call this inside the runtime that is to run the tasks.
     pub fn system() -> Self {
-        Self::with_threads(1)
+        Self::with_threads(1, || ())
     }
 
     /// [`Self::system`], whose tasks spread over up to this many event loops when the runtime's own cannot keep up.
-    pub fn with_threads(threads: usize) -> Self {
+    /// `prepare_loop` is called on the thread of each.
+    pub fn with_threads(threads: usize, prepare_loop: fn()) -> Self {
         let metrics = Metrics::default();
-        Self::with_metrics(Arc::new(SystemHost::new(threads, &metrics)), metrics)
+        Self::with_metrics(Arc::new(SystemHost::new(threads, prepare_loop, &metrics)), metrics)
     }
 
     /// A repeatable environment for tests.
@@ -346,6 +352,17 @@ impl Env {
         sleep_until(if period * 4 < BEAT * 3 { due } else { self.0.first_beat + BEAT.mul_f64(beats) }).await;
     }
 
+    /// Sleeps for `time`, or for up to a third less if that spares a wake-up.
+    pub async fn nap(&self, time: Duration) {
+        sleep_until(self.end_of_nap(time)).await;
+    }
+
+    fn end_of_nap(&self, time: Duration) -> Instant {
+        let (due, step) = (Instant::now() + time, BEAT / 2);
+        let began = self.0.host.timers_began().filter(|_| time >= step * 3);
+        due - Duration::from_nanos(began.map_or(0, |it| ((due - it).as_nanos() % step.as_nanos()) as u64))
+    }
+
     pub fn metrics(&self) -> &Metrics {
         &self.0.metrics
     }
@@ -354,6 +371,23 @@ impl Env {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_nap_ends_early_and_on_a_beat_of_the_timers() {
+        crate::event_loop().unwrap().block_on(async {
+            let env = Env::system();
+            assert_eq!(env.0.host.timers_began(), Some(env.0.first_beat));
+            tokio::time::pause();
+            for (millis, is_on_beat) in [(400, true), (100, false), (384, true), (1000, true)] {
+                let (began, time) = (Instant::now(), Duration::from_millis(millis));
+                let due = env.end_of_nap(time);
+                assert!((began + time * 2 / 3..=began + time).contains(&due));
+                let past_beat = (due - env.0.first_beat).as_nanos() % (BEAT / 2).as_nanos();
+                assert!(if is_on_beat { past_beat == 0 } else { due == began + time });
+                sleep_until(due).await;
+            }
+        });
+    }
 
     #[tokio::test]
     async fn cancelling_a_scope_ends_its_tasks_and_no_others() {

@@ -48,7 +48,7 @@ pub struct SystemHost {
 }
 
 impl SystemHost {
-    pub(crate) fn new(threads: usize, metrics: &Metrics) -> Self {
+    pub(crate) fn new(threads: usize, prepare_loop: fn(), metrics: &Metrics) -> Self {
         // Two at least, so that one long compaction on a one-core machine does not hold up every scan.
         let parallelism = std::thread::available_parallelism().map_or(1, usize::from).max(2);
         let pool = |name: &str, threads, on_start: fn()| {
@@ -66,7 +66,7 @@ impl SystemHost {
             pool("ahead", parallelism / 2, || {}),
         ];
         Self {
-            tasks: Threads::new(threads, metrics),
+            tasks: Threads::new(threads, prepare_loop, metrics),
             pools,
             idle: Arc::new(Idle::new()),
             parallelism,
@@ -99,6 +99,10 @@ impl Host for SystemHost {
     #[cfg(target_os = "linux")]
     fn uptime(&self) -> Option<crate::Uptime> {
         uptime::read()
+    }
+
+    fn timers_began(&self) -> Option<Instant> {
+        self.tasks.timers_began.map(Instant::from_std)
     }
 
     fn random(&self) -> u64 {
@@ -157,7 +161,7 @@ impl Host for SystemHost {
     }
 
     fn cpu_demand(&self) -> Duration {
-        self.demand.lock().per_core()
+        self.demand.lock().per_core(self.cores().max(1.0) as u32)
     }
 
     fn loop_demand(&self) -> Duration {
@@ -174,7 +178,7 @@ impl Host for SystemHost {
     }
 
     fn stolen_time(&self) -> Duration {
-        std::fs::read_to_string("/proc/stat").ok().and_then(|stat| demand::stolen(&stat)).unwrap_or_default()
+        demand::stolen_time()
     }
 }
 

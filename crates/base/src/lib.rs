@@ -7,6 +7,7 @@ pub mod cgroup;
 mod codec;
 pub mod cpu;
 mod env;
+mod figures;
 mod host;
 mod ids;
 mod kind;

@@ -1,16 +1,13 @@
 //! The memory that this process holds, as the kernel counts it.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 
-/// Zero where there is no `/proc`. An idle node does little but call this, so the file stays open.
+use crate::figures::Figures;
+
+/// Zero where there is no `/proc`.
 pub fn resident_bytes() -> u64 {
-    static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
-    let mut text = [0; 128];
-    let length = STATM.as_ref().and_then(|file| file.read_at(&mut text, 0).ok()).unwrap_or(0);
-    let pages =
-        str::from_utf8(&text[..length]).ok().and_then(|text| text.split(' ').nth(1)?.parse::<u64>().ok());
+    static STATM: LazyLock<Figures> = LazyLock::new(|| Figures::at("/proc/self/statm"));
+    let pages = STATM.read(|text| text.split(' ').nth(1)?.parse::<u64>().ok());
     // SAFETY: the call has no preconditions.
     pages.unwrap_or(0) * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64
 }

@@ -62,9 +62,15 @@ impl Spread {
 
     /// Notices the nodes that come on duty, for as long as it is polled.
     pub async fn watch(&self, env: &Env, node: &Node) -> Infallible {
+        let mut noted = None;
         loop {
             if let Some(catalog) = node.session().map(|session| session.log.current()) {
-                self.note(catalog.members().filter(|it| catalog.is_on_duty(it)).map(|it| it.incarnation));
+                let topology = (catalog.cluster(), catalog.topology_sequence());
+                if noted.replace(topology) == Some(topology) {
+                    self.0.lock().seen = Some(Instant::now());
+                } else {
+                    self.note(catalog.members().filter(|it| catalog.is_on_duty(it)).map(|it| it.incarnation));
+                }
             }
             env.doze(LOOK_EVERY).await;
         }

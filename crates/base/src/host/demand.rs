@@ -1,15 +1,19 @@
 //! How much of the machine this process asks for.
 
 use std::fs;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use crate::HashMap;
+use crate::figures::Figures;
 
 /// How many of the first fields of a thread's `schedstat` make up such a time.
 const RUNNING: usize = 1;
 const RUNNING_OR_READY: usize = 2;
+
+static FIRST_THREAD: LazyLock<Figures> = LazyLock::new(|| schedstat(std::process::id()));
 
 /// Adds up the time that threads have spent on a core or in the queue for one. Linux counts both for each thread.
 #[derive(Default)]
@@ -20,16 +24,15 @@ pub(super) struct Demand {
 
 impl Demand {
     /// The sum so far, for each core. What a thread did between the last call and its end is left out.
-    pub fn per_core(&mut self) -> Duration {
+    pub fn per_core(&mut self, cores: u32) -> Duration {
         let read = |thread: fs::DirEntry| {
             let thread = thread.file_name().to_str()?.parse().ok()?;
-            Some((thread, nanos_of(thread, RUNNING_OR_READY)?))
+            Some((thread, nanos(&schedstat(thread), RUNNING_OR_READY)?))
         };
         let now = fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(read).collect();
         let before = std::mem::replace(&mut self.nanos_by_thread, now);
         let added =
             |(thread, nanos): (&u32, &u64)| nanos.saturating_sub(before.get(thread).copied().unwrap_or(0));
-        let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
         self.total += Duration::from_nanos(self.nanos_by_thread.iter().map(added).sum()) / cores;
         self.total
     }
@@ -50,16 +53,21 @@ impl Divided {
 
 /// That of the first thread, which runs the first event loop.
 pub(super) fn of_loop() -> Duration {
-    Duration::from_nanos(nanos_of(std::process::id(), RUNNING_OR_READY).unwrap_or(0))
+    Duration::from_nanos(nanos(&FIRST_THREAD, RUNNING_OR_READY).unwrap_or(0))
 }
 
 /// The part of that which it has spent on a core.
 pub(super) fn time_of_loop() -> Duration {
-    Duration::from_nanos(nanos_of(std::process::id(), RUNNING).unwrap_or(0))
+    Duration::from_nanos(nanos(&FIRST_THREAD, RUNNING).unwrap_or(0))
 }
 
-/// What `/proc/stat` says that the host has taken from the mean core.
-pub(super) fn stolen(stat: &str) -> Option<Duration> {
+/// What the host has taken from the mean core.
+pub(super) fn stolen_time() -> Duration {
+    static STAT: LazyLock<Figures> = LazyLock::new(|| Figures::at("/proc/stat"));
+    STAT.read(stolen).unwrap_or_default()
+}
+
+fn stolen(stat: &str) -> Option<Duration> {
     const FIELD: usize = 8;
     const TICK_MILLIS: u64 = 10;
     let mut lines = stat.lines().take_while(|line| line.starts_with("cpu"));
@@ -67,9 +75,13 @@ pub(super) fn stolen(stat: &str) -> Option<Duration> {
     Duration::from_millis(ticks.saturating_mul(TICK_MILLIS)).checked_div(lines.count() as u32)
 }
 
-fn nanos_of(thread: u32, fields: usize) -> Option<u64> {
-    let counts = fs::read_to_string(format!("/proc/self/task/{thread}/schedstat")).ok()?;
-    counts.split_whitespace().take(fields).map(|count| count.parse::<u64>().ok()).sum()
+fn schedstat(thread: u32) -> Figures {
+    Figures::at(format!("/proc/self/task/{thread}/schedstat"))
+}
+
+fn nanos(schedstat: &Figures, fields: usize) -> Option<u64> {
+    schedstat
+        .read(|counts| counts.split_whitespace().take(fields).map(|count| count.parse::<u64>().ok()).sum())
 }
 
 #[test]

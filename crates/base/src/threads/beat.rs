@@ -21,6 +21,8 @@ thread_local! {
     pub(super) static KEEPS_BEAT: Cell<bool> = const { Cell::new(false) };
     /// When it first woke after its last rest.
     static WOKE: Cell<Option<Instant>> = const { Cell::new(None) };
+    /// Just before its timers began to count.
+    pub(super) static BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 /// The runtime for one of a node's event loops.
@@ -28,6 +30,7 @@ pub fn event_loop() -> io::Result<Runtime> {
     let wake = || WOKE.set(WOKE.get().or_else(|| KEEPS_BEAT.get().then(Instant::now)));
     let rest =
         || WOKE.take().into_iter().for_each(|woke| std::thread::sleep(BEAT.saturating_sub(woke.elapsed())));
+    BEGAN.set(Some(Instant::now()));
     Builder::new_current_thread().enable_all().on_thread_unpark(wake).on_thread_park(rest).build()
 }
 

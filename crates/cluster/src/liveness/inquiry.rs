@@ -13,7 +13,7 @@ use windlass_peer::Service;
 
 use super::link::{LEAST_QUIET, MOST_QUIET, SLOWNESS_ALLOWED};
 use super::message::Request;
-use super::{Liveness, Members, address, hearing, panel};
+use super::{Liveness, Members, address, hearing};
 use crate::probe;
 
 /// TCP sends a lost packet again after 200 ms at the earliest.
@@ -54,7 +54,7 @@ impl Liveness {
     async fn give_respite(&self, member: &Member) {
         let catalog = self.log.current();
         let respite = self.link(member).lock().respite(catalog.members().len());
-        if respite > LEAST_QUIET && panel(&catalog, |_| true).iter().all(|it| it.incarnation != self.me) {
+        if respite > LEAST_QUIET && self.usual_judges(&catalog).iter().all(|it| it.incarnation != self.me) {
             drop(catalog);
             sleep(self.env.jitter(respite)).await;
         }
@@ -189,7 +189,7 @@ impl Liveness {
         loop {
             let abroad: Members = {
                 let catalog = self.log.current();
-                let judges = panel(&catalog, |_| true);
+                let judges = self.usual_judges(&catalog);
                 let own_seat = judges.iter().find(|it| it.incarnation == self.me);
                 let wanted =
                     if own_seat.is_some() { hearing::roll(&catalog, self.me) } else { judges.clone() };

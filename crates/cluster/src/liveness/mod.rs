@@ -29,7 +29,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use windlass_base::{Env, Incarnation};
+use windlass_base::{Env, Incarnation, Sequence};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Ailment, Catalog, Change, Draft, Limits, Member};
 use windlass_log::{CommitError, Log};
@@ -65,12 +65,14 @@ pub(crate) struct Liveness {
     recusals: Mutex<BTreeMap<Incarnation, Instant>>,
     /// When this node last told the judges of a late answer.
     reported: Mutex<Option<Instant>>,
+    /// The last result of [`Self::usual_judges`], and the topology that it is for.
+    usual_judges: Mutex<Option<(Sequence, Members)>>,
 }
 
 impl Liveness {
     /// Runs until `env` is cancelled.
     pub fn start(env: &Env, node: Arc<Membership>, log: Log, streams: Streams, loads: Arc<Mutex<Loads>>) {
-        let (hearing, examining, trying_store, recusals, reported) = Default::default();
+        let (hearing, examining, trying_store, recusals, reported, usual_judges) = Default::default();
         let (env, me) = (env.clone(), log.incarnation());
         let this = Arc::new(Self {
             env,
@@ -84,6 +86,7 @@ impl Liveness {
             trying_store,
             recusals,
             reported,
+            usual_judges,
         });
         // The network outlives an incarnation.
         let weak = Arc::downgrade(&this);
@@ -214,6 +217,13 @@ impl Liveness {
     /// The judges to whom this node turns about `suspect`. It may be one itself.
     fn judges(&self, catalog: &Catalog, suspect: Incarnation) -> Members {
         panel(catalog, |it| it.incarnation != suspect && !self.link(it).lock().seems_silent(self.patience()))
+    }
+
+    /// The judges while no member is in doubt. Every member asks twice a second, and finding them takes a look at all.
+    fn usual_judges(&self, catalog: &Catalog) -> Members {
+        let (mut known, topology) = (self.usual_judges.lock(), catalog.topology_sequence());
+        known.take_if(|it| it.0 != topology);
+        known.get_or_insert_with(|| (topology, panel(catalog, |_| true))).1.clone()
     }
 
     /// The catalog as it would be with these members sidelined.

@@ -13,7 +13,7 @@ use windlass_catalog::{Ailment, Member};
 
 use super::hearing::roll;
 use super::message::Request;
-use super::{Liveness, Members, panel};
+use super::{Liveness, Members};
 
 /// Trials are this far apart. One serves all who ask meanwhile, so that they add little to an overload of the store.
 const BETWEEN_TRIALS: Duration = Duration::from_secs(1);
@@ -86,7 +86,7 @@ impl Liveness {
         loop {
             self.env.doze(BETWEEN_TRIALS).await;
             let (catalog, earlier) = (self.log.current(), std::mem::take(&mut trials_left));
-            if panel(&catalog, |_| true).iter().all(|it| it.incarnation != self.me) {
+            if self.usual_judges(&catalog).iter().all(|it| it.incarnation != self.me) {
                 continue;
             }
             let mut members = roll(&catalog, self.me);

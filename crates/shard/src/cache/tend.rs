@@ -21,6 +21,10 @@ pub(crate) async fn run(owner: Arc<Owner>) {
         owner.env.doze(LOOK_EVERY).await;
         let catalog = owner.log.current();
         let has_changed = std::mem::replace(&mut topology, catalog.topology_sequence()) != topology;
+        // An empty cache is worth no other thread's wake-up.
+        if disk.bytes() == 0 && look < LOOKS_PER_ROUND {
+            continue;
+        }
         let (mut unused_until, mut listed) = (0, HashSet::default());
         if look == LOOKS_PER_ROUND {
             for view in owner.tenures().iter().map(|tenure| &tenure.view).chain(&owner.followers.views()) {
