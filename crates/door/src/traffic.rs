@@ -139,6 +139,12 @@ impl Traffic {
         self.env.wall_nanos() / 1_000_000_000
     }
 
+    /// How many queries were answered in this second and the one before.
+    pub fn latest_queries(&self) -> u32 {
+        let (since, recent) = (self.now() - 1, self.recent.lock());
+        recent.iter().rev().take_while(|it| it.second >= since).flat_map(|it| it.queries.values()).sum()
+    }
+
     /// The seconds in `range` that had any request.
     pub fn seconds(&self, range: std::ops::Range<i64>) -> Vec<Second> {
         self.recent.lock().iter().filter(|kept| range.contains(&kept.second)).cloned().collect()

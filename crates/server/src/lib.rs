@@ -51,8 +51,8 @@ pub struct Server {
 
 impl Server {
     pub fn new(door: Arc<Door>, config: Config) -> Self {
-        let (Config { version, memory_limit, query_time }, Door { env, bodies, .. }) = (config, &*door);
-        env.spawn(pressure::enforce(env.clone(), memory_limit, bodies.budget.clone(), 2 * bodies.max_bytes));
+        let Config { version, memory_limit, query_time } = config;
+        door.env.spawn(pressure::enforce(door.clone(), memory_limit));
         Self {
             door,
             version,

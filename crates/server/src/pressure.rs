@@ -4,10 +4,11 @@
 //! The allocator keeps freed pages for seconds, which in a flood can be more than everything live. This is
 //! the one place that looks at what the kernel sees.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_base::{Budget, Env};
+use windlass_door::Door;
 use windlass_quota::{Thrift, allow_huge_pages, release_freed};
 
 use crate::process::resident_bytes;
@@ -21,16 +22,19 @@ const BURST_BYTES: usize = 256 << 20;
 const THRIFTY_FOR: Duration = Duration::from_secs(10);
 /// Huge pages make memory cheaper to take, but in a virtual machine the first touch of one can stop the event loop for
 /// 10 ms. So they are used only for a while after memory has grown by this many bytes a second, which a bulk load does,
-/// and not while a small database is served beside that load.
+/// and not while a small database or a stream of queries is served beside that load.
 const FAST_GROWTH: f64 = 100e6;
 const HUGE_PAGES_FOR: Duration = Duration::from_secs(3);
+/// So many queries in one to two seconds are a stream of them.
+const MANY_QUERIES: u32 = 10;
 
 /// Near the limit, has freed pages returned at once. If seven eighths are still resident, also withholds all
-/// of `requests` but `spared` bytes: load is shed, yet some request can always get in.
-pub(crate) async fn enforce(env: Env, limit: usize, requests: Budget, spared: usize) {
+/// memory for requests but that for two bodies: load is shed, yet some request can always get in.
+pub(crate) async fn enforce(door: Arc<Door>, limit: usize) {
+    let (env, requests, spared) = (&door.env, &door.bodies.budget, 2 * door.bodies.max_bytes);
     let near = limit.saturating_sub(BURST_BYTES.max(limit / 4));
     let mut thrift: Option<(Thrift, Instant)> = None;
-    let (mut last, mut huge_until) = ((Instant::now(), usize::MAX), Instant::now());
+    let (mut last, mut huge_until, mut has_huge) = ((Instant::now(), usize::MAX), Instant::now(), None);
     loop {
         let mut used = resident_bytes() as usize;
         if used >= near {
@@ -41,7 +45,11 @@ pub(crate) async fn enforce(env: Env, limit: usize, requests: Budget, spared: us
         if used.saturating_sub(before) as f64 > FAST_GROWTH * then.elapsed().as_secs_f64() {
             huge_until = Instant::now() + HUGE_PAGES_FOR;
         }
-        allow_huge_pages(thrift.is_none() && Instant::now() < huge_until && !env.is_giving_way());
+        let is_waited_for = || env.is_giving_way() || door.traffic.latest_queries() >= MANY_QUERIES;
+        let wants_huge = thrift.is_none() && Instant::now() < huge_until && !is_waited_for();
+        if has_huge.replace(wants_huge) != Some(wants_huge) {
+            allow_huge_pages(wants_huge);
+        }
         if used >= limit / 4 * 3 {
             release_freed();
             used = resident_bytes() as usize;
