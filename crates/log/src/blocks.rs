@@ -56,10 +56,11 @@ impl<T> Weighter<Key, Slot<T>> for BySize {
 }
 
 impl<T: Clone> Slots<T> {
-    async fn get_or_read(
+    /// A read has many kilobytes of state and is seldom needed, so it is boxed. Each load of a table would copy it otherwise.
+    async fn get_or_read<F: Future<Output = Result<Option<T>, LogError>>>(
         &self,
         key: Key,
-        read: impl Future<Output = Result<Option<T>, LogError>>,
+        read: impl FnOnce() -> F,
     ) -> Result<Option<T>, LogError> {
         let slot = {
             let mut cache = self.0.lock();
@@ -69,7 +70,7 @@ impl<T: Clone> Slots<T> {
                 slot
             })
         };
-        slot.get_or_try_init(|| read).await.cloned()
+        slot.get_or_try_init(|| Box::pin(read())).await.cloned()
     }
 }
 
@@ -111,8 +112,8 @@ impl Blocks {
 impl Replica {
     /// `None` if the block's pack is gone.
     pub async fn read_block(&self, run: RunId, place: &BlockRef) -> Result<Option<Arc<Block>>, LogError> {
-        let cluster = self.chain.current().cluster();
-        let read = async {
+        let read = || async {
+            let cluster = self.chain.current().cluster();
             let key = Key(run, place.pack, place.offset, place.stored_bytes);
             let cache_peers = self.cache_peers(key);
             let rationed = !cache_peers.is_empty();
@@ -156,7 +157,7 @@ impl Replica {
     pub async fn keep_block(&self, request: Bytes) -> Bytes {
         let Ok(key @ Key(run, pack, offset, bytes)) = Key::decode(&request) else { return Bytes::new() };
         let range = u64::from(offset)..u64::from(offset) + u64::from(bytes);
-        let read = async { Ok(self.bucket.get_range(&pack_key(run, pack), range).await?) };
+        let read = || async { Ok(self.bucket.get_range(&pack_key(run, pack), range).await?) };
         self.blocks.kept.get_or_read(key, read).await.ok().flatten().unwrap_or_default()
     }
 

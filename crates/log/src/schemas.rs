@@ -239,7 +239,7 @@ impl Replica {
             let state = match read {
                 Ok(state) => state,
                 Err((run, why)) => {
-                    self.patiently(self.leave_run(&root, run, why)).await?;
+                    Box::pin(self.patiently(self.leave_run(&root, run, why))).await?;
                     continue;
                 }
             };
