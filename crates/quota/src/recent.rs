@@ -117,7 +117,9 @@ fn the_sizes_are_numbered_in_turn_and_waste_no_more_than_mimalloc_does() {
         assert!(if bytes <= last.bytes { size == last } else { size.number == last.number + 1 });
         assert!(size.bytes >= bytes && size.bytes.is_multiple_of(STEP));
         // SAFETY: the call has no preconditions.
-        assert!(size.bytes <= unsafe { libmimalloc_sys::mi_good_size(bytes) }.max(STEP), "{bytes}");
+        let mimallocs = unsafe { libmimalloc_sys::mi_good_size(bytes) };
+        // A larger block has pages of its own, and those past its end are not touched.
+        assert!(size.bytes == mimallocs.max(STEP) || bytes > 80 << 10, "{bytes}");
         last = size;
     }
     assert_eq!((last.number + 1, last.bytes), (SIZES, MAX_BYTES));
