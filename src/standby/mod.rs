@@ -1,6 +1,7 @@
 //! `windlass standby`.
 
 pub mod discover;
+mod figures;
 mod rejoin;
 mod rest;
 mod row_file;

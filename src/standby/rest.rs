@@ -1,16 +1,17 @@
 //! What only the old site has, and no merge can hand over. It goes into files, or keeps `rejoin` from going on.
 
-use anyhow::{Context, Result, bail, ensure};
-use reqwest::{Method, RequestBuilder, StatusCode};
-use serde_json::{Value, json};
+use anyhow::{Result, bail, ensure};
+use reqwest::{Method, RequestBuilder};
+use serde_json::json;
+use windlass_door::timestamp;
 use windlass_server::api::sites::{StrandedFigures, StrandedView, WholeTable};
 use windlass_statements::quoted;
 
-use super::listed;
 use super::row_file::RowFile;
-use crate::client::{Client, reason};
+use super::{figures, listed};
+use crate::client::Client;
 
-fn query(site: &Client, database: &str, sql: &str, format: &str) -> RequestBuilder {
+pub fn query(site: &Client, database: &str, sql: &str, format: &str) -> RequestBuilder {
     site.request(Method::POST, "/api/v3/query_sql").json(&json!({"db": database, "q": sql, "format": format}))
 }
 
@@ -19,29 +20,12 @@ pub async fn check(old: &Client, primary: &Client, stranded: &StrandedView, will
     let dropped = stranded.out_of_reach.iter();
     let mut lost =
         Vec::from_iter(dropped.map(|it| format!("rows that no feed has, in the dropped database {it}")));
-    for StrandedFigures { database, table, rollup, before, until } in &stranded.figures {
-        let (raw, rolled_up) = (quoted(table), format!("{}.{}", quoted(rollup), quoted(table)));
-        let count = async |site, from: &str, times: &str| count(site, database, from, times).await;
-        let (all, rest) = (
-            format!("time < to_timestamp_nanos({until})"),
-            format!("time >= to_timestamp_nanos({before}) AND time < to_timestamp_nanos({until})"),
-        );
-        let expired = async |site| -> Result<_> {
-            let shown = count(site, &raw, &rest).await?.unwrap_or(0);
-            Ok(count(site, &rolled_up, &all).await?.map(|it| it - shown))
-        };
-        let here = expired(old)
-            .await?
-            .with_context(|| format!("the rollup {rollup} of {database} cannot be read"))?;
-        let there = match expired(primary).await? {
-            None if !will_erase => {
-                count(primary, &raw, &format!("time < to_timestamp_nanos({before})")).await?
-            }
-            found => found,
-        };
-        if let lacking @ 1.. = here - there.unwrap_or(0) {
+    for figures @ StrandedFigures { database, table, rollup, .. } in &stranded.figures {
+        if let Some((field, time)) = figures::first_lacking(old, primary, figures, will_erase).await? {
             lost.push(format!(
-                "the figures of {lacking} expired rows of {table} in the rollup {rollup} of {database}"
+                "figures of erased rows of {table} in the rollup {rollup} of {database}, which the primary lacks or has \
+                 changed, such as those of {field} at {}",
+                timestamp(time)
             ));
         }
     }
@@ -53,18 +37,6 @@ pub async fn check(old: &Client, primary: &Client, stranded: &StrandedView, will
         );
     }
     Ok(())
-}
-
-/// `None` if the site lacks that database, table or rollup.
-async fn count(site: &Client, database: &str, from: &str, times: &str) -> Result<Option<i64>> {
-    let response = query(site, database, &format!("SELECT count(*) AS n FROM {from} WHERE {times}"), "json")
-        .send()
-        .await?;
-    match response.status() {
-        StatusCode::OK => Ok(response.json::<Value>().await?[0]["n"].as_i64()),
-        StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND => Ok(None),
-        _ => bail!("{from} of {database} cannot be counted ({}); run this again", reason(response).await.0),
-    }
 }
 
 /// Writes the whole tables to files that `file` names by their ends. One that fails does not keep the others out.

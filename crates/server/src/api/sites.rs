@@ -98,14 +98,15 @@ pub struct WholeTable {
     pub has_time: bool,
 }
 
-/// The buckets of a rollup up to `until`, whose raw rows are gone before the time `before`.
+/// The buckets of a rollup before the time `before`, whose raw rows are gone.
 #[derive(Serialize, Deserialize)]
 pub struct StrandedFigures {
     pub database: String,
     pub table: String,
     pub rollup: String,
+    /// Of a bucket, in nanoseconds.
+    pub width: i64,
     pub before: i64,
-    pub until: i64,
 }
 
 /// What a primary says of [`StrandedView::withdrawals`] that its release cannot read.

@@ -103,12 +103,12 @@ async fn meet(
             }),
         ),
         figures: Vec::from_iter(rest.figures.into_iter().map(
-            |Figures { database, table, rollup, before, until }| StrandedFigures {
+            |Figures { database, table, rollup, width, before }| StrandedFigures {
                 database,
                 table,
                 rollup,
+                width,
                 before,
-                until,
             },
         )),
         out_of_reach: rest.out_of_reach,

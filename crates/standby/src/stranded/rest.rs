@@ -20,10 +20,9 @@ pub struct Figures {
     pub database: String,
     pub table: String,
     pub rollup: String,
-    /// The raw rows before this time are gone.
+    pub width: i64,
+    /// The raw rows before this time are gone. A query of the rollup can end there.
     pub before: i64,
-    /// The end of the bucket in which that lies.
-    pub until: i64,
 }
 
 #[derive(Default)]
@@ -85,8 +84,12 @@ impl Rest {
                             database: database(),
                             table: table(),
                             rollup: it.terms.name.to_string(),
-                            before,
-                            until: it.bucket_end(before),
+                            width: it.width(),
+                            before: if before < it.follows_from(id) {
+                                it.bucket_end(before - 1)
+                            } else {
+                                before
+                            },
                         }
                     }));
                 }
