@@ -35,6 +35,13 @@ pub fn report(answer: &Value, removed: &str, undo: &[&str]) {
         Some(until) => println!("{removed}; until {until}, `windlass {}` undoes that", undo.join(" ")),
         None => println!("{removed}; this is final"),
     }
+    if let Some(spared) = answer["spared"].as_u64() {
+        println!(
+            "It has NOT destroyed what was dropped under that name before ({spared}), which restores still show and `windlass {}` brings \
+             back. To destroy that, give this command again. If senders keep taking the name, undrop it with `--as` and drop it for good",
+            undo.join(" ")
+        );
+    }
 }
 
 /// [`report`] for a new retention, if it is a shorter one. `command` is what comes before the period.

@@ -15,7 +15,7 @@ use windlass_catalog::{Catalog, Change, ColumnSet, Hint, Note, Scope, TableSchem
 use windlass_door::commit;
 use windlass_node::Session;
 
-use super::undo::{Destroyed, Dropped, destroy, purge};
+use super::undo::{Destroyed, Dropped, Earlier, destroy, purge};
 use super::{MAX_LOOKUPS, column_named, on_tables, table_named};
 use crate::Server;
 use crate::error::{ApiError, ApiResult};
@@ -65,7 +65,14 @@ pub(super) async fn remove(
     if field.is_some() == pattern.is_some() {
         return Err(ApiError::invalid("give either a field or a pattern to match"));
     }
-    let mut dropped = 1;
+    let named = Dropped {
+        db: db.clone(),
+        table: Some(table.clone()),
+        field: field.clone(),
+        r#match: pattern.clone(),
+        ..Dropped::default()
+    };
+    let (earlier, mut dropped) = (Earlier::of(&server, &named, now).await?, 1);
     let change = |schema: &TableSchema, catalog: &Catalog| {
         let (database, table) = (schema.database, schema.id);
         let Some(pattern) = &pattern else {
@@ -93,10 +100,9 @@ pub(super) async fn remove(
     };
     match change_fields(&server, &db, &table, change, now).await {
         Err(missing) if now && missing.status == StatusCode::NOT_FOUND => {
-            let named = Dropped { rollup: None, db, table: Some(table), field, r#match: pattern, r#as: None };
             Ok(purge(&server, named, missing).await?.answer(json!({"dropped": 0})))
         }
-        destroyed => Ok(destroyed?.answer(json!({"dropped": dropped}))),
+        destroyed => Ok(earlier.answer(&destroyed?, json!({"dropped": dropped}))),
     }
 }
 

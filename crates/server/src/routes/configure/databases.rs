@@ -13,7 +13,7 @@ use windlass_catalog::records::WRITE_LIMIT;
 use windlass_catalog::{Catalog, Change, Database, Hint, Limits, Quota, Scope, WriteLimit, goes_with};
 use windlass_door::{Caller, Period, commit};
 
-use super::undo::{Destroyed, Dropped, destroy, purge};
+use super::undo::{Destroyed, Dropped, Earlier, destroy, purge};
 use super::{MAX_LOOKUPS, create, database_named};
 use crate::Server;
 use crate::error::{ApiError, ApiResult};
@@ -147,6 +147,8 @@ pub(super) async fn remove(
     State(server): Shared,
     Parameters(Removal { db, keep_tokens, now }): Parameters<Removal>,
 ) -> ApiResult<Json<Value>> {
+    let order = || Dropped { db: db.clone(), ..Dropped::default() };
+    let earlier = Earlier::of(&server, &order(), now).await?;
     let (_, before) = server.door.fresh().await?;
     let missing = ApiError::not_found(format!("database not found: {db}"));
     let destroyed = if before.family(&db).next().is_some() {
@@ -161,7 +163,7 @@ pub(super) async fn remove(
             before.database_named(&db).is_none() && before.dropped_databases().any(|(_, it)| *it.name == *db);
         // Or another drop came first. Either way this one is of what is left under the name.
         if now && (was_dropped || before.family(&db).any(|it| is_left(it.id))) {
-            purge(&server, Dropped { db: db.clone(), ..Dropped::default() }, missing).await?
+            purge(&server, order(), missing).await?
         } else {
             dropped
         }
@@ -170,7 +172,7 @@ pub(super) async fn remove(
         if before.alias_of(&db).is_none() {
             drop_family(&server, &db, keep_tokens, now).await?;
         }
-        purge(&server, Dropped { db: db.clone(), ..Dropped::default() }, missing).await?
+        purge(&server, order(), missing).await?
     } else {
         return check_not_alias(&before, &db).and(Err(missing));
     };
@@ -182,7 +184,10 @@ pub(super) async fn remove(
             .collect::<BTreeSet<_>>()
     });
     let policies: Vec<_> = before.policies(&db).map(|(_, policy)| &policy.name).collect();
-    Ok(destroyed.answer(json!({"policies": policies, "tokens_changed": &named - &kept, "tokens_kept": kept})))
+    Ok(earlier.answer(
+        &destroyed,
+        json!({"policies": policies, "tokens_changed": &named - &kept, "tokens_kept": kept}),
+    ))
 }
 
 /// Where only new policies have a name and keep its dropped database from coming back, a final drop may mean either.

@@ -12,7 +12,7 @@ use windlass_door::{Caller, Period, commit, patiently};
 use windlass_node::Session;
 
 use super::retention::settled_time;
-use super::undo::destroy;
+use super::undo::{destroy, with_spared};
 use super::{DatabaseName, database_named, on_tables};
 use crate::Server;
 use crate::error::{ApiError, ApiResult};
@@ -99,7 +99,9 @@ pub(super) async fn remove(
         return Err(ApiError::not_found(format!("rollup not found: {}", named.name)));
     }
     let changes = doomed.iter().map(|it| RollupChange::Destroy { id: it.id, until: None }.of(database));
-    Ok(destroy(&server, &session, changes.collect(), named.now).await?.answer(json!({})))
+    let destroyed = destroy(&server, &session, changes.collect(), named.now).await?;
+    let left = destroyed.catalog.database(database.id).filter(|_| named.now);
+    Ok(with_spared(destroyed.answer(json!({})), left.map_or(0, |it| dropped(it, &named.name).count())))
 }
 
 /// Brings back the rollup that was last dropped under `name`.

@@ -18,7 +18,7 @@ use windlass_node::Session;
 
 use self::listing::json_list;
 use super::retention::settled_time;
-use super::undo::{Destroyed, Dropped, destroy, purge};
+use super::undo::{Destroyed, Dropped, Earlier, destroy, purge};
 use super::{TableRemoval, create, database_named, find_table, on_tables, table_named};
 use crate::error::{ApiError, ApiResult};
 use crate::routes::Shared;
@@ -178,6 +178,8 @@ pub(super) async fn remove(
 ) -> ApiResult<Json<Value>> {
     let TableRemoval { db, table, now } = order;
     let server = &*server;
+    let named = Dropped { db: db.clone(), table: Some(table.clone()), ..Dropped::default() };
+    let earlier = Earlier::of(server, &named, now).await?;
     let order = move |session: Arc<Session>, hint, tables: Vec<Arc<TableSchema>>| async move {
         let changes = vec![hint, Change::DropTable { database: tables[0].database, table: tables[0].id }];
         match now {
@@ -193,11 +195,11 @@ pub(super) async fn remove(
                 && is_missing(&missing)
                 && find_table(server, &db, &table).await.is_err_and(|it| is_missing(&it)) =>
         {
-            purge(server, Dropped { db, table: Some(table), ..Dropped::default() }, missing).await?
+            purge(server, named, missing).await?
         }
         destroyed => destroyed?,
     };
-    Ok(destroyed.answer(json!({})))
+    Ok(earlier.answer(&destroyed, json!({})))
 }
 
 /// Commits a table's final drop. If it only stands in for an emptied one, all that `DROP SERIES` has taken from it goes too.

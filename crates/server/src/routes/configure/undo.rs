@@ -103,16 +103,61 @@ pub(super) async fn destroy(
     Ok(Destroyed { catalog, until: shortening.map(|it| it.until).or(can_wait.then_some(until)) })
 }
 
-/// Destroys at once what was dropped under a name earlier, a database's policies too. Fails with `missing` if there is none.
-pub(super) async fn purge(server: &Server, named: Dropped, missing: ApiError) -> ApiResult<Destroyed> {
-    let (session, catalog, mut found) = find(server, &named).await?;
+/// What was dropped under a name before a final drop. That spares it if something else has the name, since it may be meant to
+/// free the name for an undrop. So its answer must say what is left.
+#[derive(Default)]
+pub(super) struct Earlier(Vec<Scope>);
+
+impl Earlier {
+    /// Asked before the drop: a failure afterwards would have that sent again, which destroys them.
+    pub async fn of(server: &Server, named: &Dropped, is_final: bool) -> ApiResult<Self> {
+        if !is_final {
+            return Ok(Self::default());
+        }
+        match doomed(server, named).await {
+            Ok((_, found, _)) => Ok(Self(found.into_iter().map(|it| it.1).collect())),
+            Err(missing) if missing.status == StatusCode::NOT_FOUND => Ok(Self::default()),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// [`Destroyed::answer`], with how many of them can still be brought back, if any can.
+    pub fn answer(&self, destroyed: &Destroyed, answer: Value) -> Json<Value> {
+        with_spared(
+            destroyed.answer(answer),
+            self.0.iter().filter(|&&it| !is_gone(&destroyed.catalog, it)).count(),
+        )
+    }
+}
+
+pub(super) fn with_spared(mut answer: Json<Value>, count: usize) -> Json<Value> {
+    if count > 0 {
+        answer["spared"] = count.into();
+    }
+    answer
+}
+
+fn is_gone(catalog: &Catalog, scope: Scope) -> bool {
+    catalog.is_destroyed(scope)
+        || scope.table().is_some_and(|(id, table)| catalog.is_table_dropped(id, table))
+}
+
+/// What was dropped under a name, a database's policies too, and the changes that destroy it.
+async fn doomed(server: &Server, named: &Dropped) -> ApiResult<(Arc<Session>, Vec<Found>, Vec<Change>)> {
+    let (session, catalog, mut found) = find(server, named).await?;
     let mut changes: Vec<_> = found.iter().map(|&(_, scope, until)| Change::Purge { scope, until }).collect();
-    if let Dropped { db, table: Some(name), field: None, r#match: None, .. } = &named {
+    if let Dropped { db, table: Some(name), field: None, r#match: None, .. } = named {
         for (scope, change) in in_dropped_databases(&session, &catalog, db, name).await? {
             found.push((name.as_str().into(), scope, i64::MAX));
             changes.push(change);
         }
     }
+    Ok((session, found, changes))
+}
+
+/// Destroys at once what was dropped under a name earlier. Fails with `missing` if there is none.
+pub(super) async fn purge(server: &Server, named: Dropped, missing: ApiError) -> ApiResult<Destroyed> {
+    let (session, found, mut changes) = doomed(server, &named).await?;
     if changes.is_empty() {
         return Err(missing);
     }
@@ -121,11 +166,7 @@ pub(super) async fn purge(server: &Server, named: Dropped, missing: ApiError) ->
         changes.extend(named.field.iter().map(|name| Change::drop_field_from_namesakes(table, name)));
     }
     let catalog = commit(&session, changes).await?;
-    let is_gone = |scope: Scope| {
-        catalog.is_destroyed(scope)
-            || scope.table().is_some_and(|(id, table)| catalog.is_table_dropped(id, table))
-    };
-    match found.iter().find(|&&(_, scope, _)| !is_gone(scope)) {
+    match found.iter().find(|&&(_, scope, _)| !is_gone(&catalog, scope)) {
         Some((name, ..)) => {
             Err(ApiError::conflict(format!("{name} has just been brought back, and was not destroyed")))
         }
