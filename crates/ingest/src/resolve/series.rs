@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use tokio::task::yield_now;
 use tokio::time::sleep;
+use windlass_base::TableId;
 use windlass_batch::{Row, Rows, RowsBuilder};
 use windlass_catalog::{Catalog, Database, Quota, TableSchema, WriteLimit};
 use windlass_limits::{Claim, Edition, InDoubt, Limits, Saving, SeriesHash, Wanted};
@@ -47,6 +48,13 @@ fn reason(database: &Database) -> String {
 
 fn hash_of(row: Row<'_>) -> SeriesHash {
     SeriesHash::of(row.table(), row.key())
+}
+
+/// Whether a row is too old to show, as one that is saved while a shorter retention can be taken back.
+fn is_hidden(database: &Database, table: Option<TableId>, time: i64, now: i64) -> bool {
+    let retention = || table.map_or(database.shown_retention(), |it| database.shown_retention_of(it));
+    database.shortenings().next().is_some()
+        && retention().is_some_and(|it| i128::from(now) - i128::from(time) > it.as_nanos() as i128)
 }
 
 /// Whether the catalog is sure to refuse a line. A flood of those would otherwise take a round for each place.
@@ -95,7 +103,7 @@ impl Resolution<'_> {
             Ok(all) => all.into_iter().unzip(),
             Err(error) => return Ok(Err(error)),
         };
-        let refused = self.claim(&database, &starts, &series).await?;
+        let refused = self.claim(&database, &starts, &series, &[]).await?;
         let refused = Vec::from_iter(refused.into_iter().map(|at| starts[at as usize]));
         if !self.request.accept_partial && !refused.is_empty() {
             return self.refuse(refused).await.map(Ok);
@@ -111,14 +119,16 @@ impl Resolution<'_> {
         Ok(Ok(()))
     }
 
-    /// Those of the lines that may be saved, in their order.
+    /// Those of the lines that may be saved and would show, in their order.
     async fn all_series(&self, database: &Database) -> Result<Vec<(usize, SeriesHash)>, LogError> {
         let encoded = |it: &super::Deferred| {
             if let State::Encoded(at) = it.state { Some((at, it.start)) } else { None }
         };
         let late = BTreeSet::from_iter(self.deferred.iter().filter_map(encoded)).into_iter().map(|it| it.1);
         let starts = self.starts.iter().flatten().copied().chain(late);
-        let mut all = Vec::from_iter(starts.zip(self.rows.iter().chain(self.late_rows.iter()).map(hash_of)));
+        let (now, rows) = (self.request.clock.now, starts.zip(self.rows.iter().chain(self.late_rows.iter())));
+        let shown = rows.filter(|(_, row)| !is_hidden(database, Some(row.table()), row.time(), now));
+        let mut all = Vec::from_iter(shown.map(|(start, row)| (start, hash_of(row))));
         let open = Vec::from_iter(
             self.deferred.iter().filter(|it| matches!(it.state, State::Waiting | State::Benched)),
         );
@@ -126,7 +136,9 @@ impl Resolution<'_> {
             for deferred in some {
                 let line = self.request.line(deferred.start);
                 let table = self.shared.log.table(database.id, &line.table).await?;
-                if !passes_quota(database, table.as_deref(), &line) {
+                if !passes_quota(database, table.as_deref(), &line)
+                    && !is_hidden(database, table.as_ref().map(|it| it.id), line.time, now)
+                {
                     all.push((deferred.start, self.series_of(deferred.start, &line, table.as_deref())));
                 }
             }
@@ -173,7 +185,12 @@ impl Resolution<'_> {
         );
         starts.sort();
         let (series, mut points) = (Vec::from_iter(rows.iter().map(hash_of)), self.encoder.points());
-        let refused = self.claim(&database, &starts, &series).await?;
+        let (now, may_hide) = (self.request.clock.now, database.shortenings().next().is_some());
+        let hidden = rows
+            .iter()
+            .take_while(|_| may_hide)
+            .map(|it| is_hidden(&database, Some(it.table()), it.time(), now));
+        let refused = self.claim(&database, &starts, &series, &Vec::from_iter(hidden)).await?;
         // A table whose lines are being refused is the one to name.
         limits.note_rows(database.id, &rows, Some(&series), self.request.clock.now);
         self.refuse(refused.iter().map(|&at| starts[at as usize]).collect()).await?;
@@ -217,6 +234,7 @@ impl Resolution<'_> {
         database: &Database,
         starts: &[usize],
         series: &[SeriesHash],
+        hidden: &[bool],
     ) -> Result<Vec<u32>, Dropped> {
         let (Some(limits), progress) = (self.shared.limits.get(), self.progress) else {
             return Ok(Vec::new());
@@ -228,12 +246,17 @@ impl Resolution<'_> {
         let claim = claim.get_or_insert_with(|| limits.claim(database.id));
         // Rows that a lost site had acknowledged are held to no limit.
         let is_forced = &|at: u32| progress.premise.is_some() || lines.contains(&starts[at as usize]);
+        let is_hidden = &|at: u32| hidden.get(at as usize) == Some(&true);
         loop {
             let (is_whole, waited, deadline) =
                 (!self.request.accept_partial, progress.waited(), progress.deadline());
             progress.note(Obstacle::SeriesKeeper);
             match claim
-                .ask(&self.catalog, database, Wanted { series, is_forced, is_whole, waited, deadline })
+                .ask(
+                    &self.catalog,
+                    database,
+                    Wanted { series, is_forced, is_hidden, is_whole, waited, deadline },
+                )
                 .await
             {
                 Ok(refused) => {

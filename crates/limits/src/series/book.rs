@@ -1,6 +1,8 @@
 //! A keeper's fingerprints of one database's series.
 
+use tokio::time::Instant;
 use windlass_base::cpu::prefetch_item;
+use windlass_base::{HashMap, HashSet};
 
 use super::SeriesHash;
 
@@ -13,6 +15,12 @@ const AHEAD: usize = 16;
 pub(super) struct Book {
     pages: Vec<Page>,
     count: u64,
+    /// The series that are *ending*: each leaves the book when its last row expires, unless it is added again first.
+    ends: HashMap<SeriesHash, Instant>,
+    /// The same and some that no longer are, the soonest last.
+    leaving: Vec<(Instant, SeriesHash)>,
+    /// Those that have left. The pages still have them.
+    left: HashSet<SeriesHash>,
 }
 
 /// Open addressing, with zero for a vacancy.
@@ -53,29 +61,65 @@ fn split(hash: SeriesHash) -> (usize, u32) {
 
 impl Book {
     pub fn new() -> Self {
-        Self { pages: vec![Page::default(); PAGES], count: 0 }
+        let (ends, leaving, left) = Default::default();
+        Self { pages: vec![Page::default(); PAGES], count: 0, ends, leaving, left }
     }
 
     pub fn count(&self) -> u64 {
-        self.count
+        self.count - self.left.len() as u64
     }
 
     #[inline]
     pub fn has(&self, hash: SeriesHash) -> bool {
+        self.has_print(hash) && !self.has_left(hash)
+    }
+
+    #[inline]
+    fn has_print(&self, hash: SeriesHash) -> bool {
         let (page, print) = split(hash);
         let page = &self.pages[page];
         page.find(print).is_some_and(|at| page.prints[at] == print)
     }
 
-    /// Whether it was new.
-    pub fn add(&mut self, hash: SeriesHash) -> bool {
-        let is_new = !self.has(hash);
-        if is_new {
+    #[inline]
+    pub fn has_left(&self, hash: SeriesHash) -> bool {
+        !self.left.is_empty() && self.left.contains(&hash)
+    }
+
+    /// When it leaves, if it is ending.
+    #[inline]
+    pub fn end_of(&self, hash: SeriesHash) -> Option<Instant> {
+        (!self.ends.is_empty()).then(|| self.ends.get(&hash).copied())?
+    }
+
+    /// It is not ending afterwards.
+    pub fn add(&mut self, hash: SeriesHash) {
+        if !self.has_print(hash) {
             let (page, print) = split(hash);
             self.pages[page].insert(print);
             self.count += 1;
+        } else if !self.ends.is_empty() || !self.left.is_empty() {
+            self.ends.remove(&hash);
+            self.left.remove(&hash);
         }
-        is_new
+    }
+
+    /// Makes these of its series the ones that are ending.
+    pub fn set_ends(&mut self, ends: HashMap<SeriesHash, Instant>) {
+        self.leaving = ends.iter().map(|(&hash, &end)| (end, hash)).collect();
+        self.leaving.sort_unstable_by_key(|it| std::cmp::Reverse((it.0, it.1.0)));
+        self.ends = ends;
+    }
+
+    /// Lets the next series leave whose end has come.
+    pub fn pop_ended(&mut self, now: Instant) -> Option<SeriesHash> {
+        loop {
+            let (_, hash) = self.leaving.pop_if(|it| it.0 <= now)?;
+            if self.ends.remove(&hash).is_some() {
+                self.left.insert(hash);
+                return Some(hash);
+            }
+        }
     }
 
     /// The places of those that it does not have.
@@ -116,7 +160,7 @@ mod tests {
     #[test]
     fn it_has_each_series_that_was_added_and_no_other() {
         let mut book = Book::new();
-        hashes(0..100_000).into_iter().chain(hashes(0..10)).for_each(|it| _ = book.add(it));
+        hashes(0..100_000).into_iter().chain(hashes(0..10)).for_each(|it| book.add(it));
         assert_eq!(book.count(), 100_000);
         assert_eq!(book.lacking(&hashes(0..150_000)), Vec::from_iter(100_000..150_000));
     }
@@ -124,9 +168,9 @@ mod tests {
     #[test]
     fn a_copy_has_the_same_series_and_can_grow() {
         let (mut book, mut copy) = (Book::new(), Book::new());
-        hashes(0..50_000).into_iter().for_each(|it| _ = book.add(it));
+        hashes(0..50_000).into_iter().for_each(|it| book.add(it));
         (0..PAGES).for_each(|page| copy.fill_page(page, &book.page(page).unwrap()));
-        hashes(40_000..90_000).into_iter().for_each(|it| _ = copy.add(it));
+        hashes(40_000..90_000).into_iter().for_each(|it| copy.add(it));
         assert_eq!(
             (copy.count(), copy.lacking(&hashes(0..90_010))),
             (90_000, Vec::from_iter(90_000..90_010))

@@ -35,6 +35,8 @@ pub struct Wanted<'a> {
     pub series: &'a [SeriesHash],
     /// Whether the one at a place gets in whatever the limit.
     pub is_forced: &'a (dyn Fn(u32) -> bool + Sync),
+    /// Whether the row at a place is too old to show. It is kept only in case a shorter retention is taken back, and needs none.
+    pub is_hidden: &'a (dyn Fn(u32) -> bool + Sync),
     /// Whether none is to get in unless all do.
     pub is_whole: bool,
     /// Since the client sent the write.
@@ -84,7 +86,14 @@ impl Limits {
         let asking = async {
             loop {
                 let (waited, deadline) = (began.elapsed(), began + patience);
-                let wanted = Wanted { series, is_forced: &|_| false, is_whole: true, waited, deadline };
+                let wanted = Wanted {
+                    series,
+                    is_forced: &|_| false,
+                    is_hidden: &|_| false,
+                    is_whole: true,
+                    waited,
+                    deadline,
+                };
                 match claim.ask(catalog, database, wanted).await {
                     Ok(refused) => return refused.is_empty(),
                     Err(InDoubt) => sleep(ASK_AGAIN_AFTER).await,
@@ -111,10 +120,11 @@ impl Claim {
         database: &Database,
         wanted: Wanted<'_>,
     ) -> Result<Vec<u32>, InDoubt> {
-        let (limits, Wanted { series, is_forced, is_whole, waited, deadline }) =
+        let (limits, Wanted { series, is_forced, is_hidden, is_whole, waited, deadline }) =
             (self.limits.clone(), wanted);
         let known = limits.known();
         self.unknown = known.lacking(known.term(database, limits.0.env.present_nanos()), series);
+        self.unknown.retain(|&at| !is_hidden(at));
         if self.unknown.is_empty() {
             self.promised.clear();
             return Ok(Vec::new());

@@ -13,7 +13,7 @@ use windlass_catalog::{Member, WriteLimit};
 use super::book::{Book, PAGES};
 use super::ledger::{Count, Ledger, Step, Terms};
 use super::message::{News, Receipt, Request, Verdict};
-use super::{COUNT_PATIENCE, Edition, census};
+use super::{COUNT_PATIENCE, Edition, QUICK, census};
 use crate::Limits;
 use crate::message::Ask;
 
@@ -21,8 +21,6 @@ use crate::message::Ask;
 const HELD_FOR: Duration = Duration::from_secs(2);
 const JUDGED_EVERY: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(100)];
 const FELLOW_PATIENCE: Duration = Duration::from_secs(1);
-/// A census that takes less follows the last after as long again, if a write waits for it.
-const QUICK: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How soon a node frees a book that it no longer keeps, and has a new fellow make one.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -190,7 +188,7 @@ impl Limits {
 
     async fn keep(self, kept: Arc<Kept>) {
         while let Duty::Keeper(_, terms) = self.duty(kept.database) {
-            let is_outdated = kept.ledger.lock().is_outdated(terms.edition, Instant::now());
+            let is_outdated = kept.ledger.lock().is_outdated(terms, Instant::now());
             self.count_if_rested(
                 &kept,
                 terms.edition,
@@ -258,8 +256,10 @@ impl Limits {
     async fn take_census(&self, kept: &Kept, edition: Edition, began: Instant) -> Option<(Book, Count)> {
         let (database, found) = (kept.database, |series: &[_]| kept.ledger.lock().found(series));
         match census::take(&self.0.reader, database, self.0.env.present_nanos(), &found).await {
-            Ok((book, lasts)) => {
-                Some((book, Count { edition, began: Some(began), lasts_until: began + lasts }))
+            Ok(tally) => {
+                let took = began.elapsed();
+                let (book, lasts_until) = tally.into_book(began, took);
+                Some((book, Count { edition, began: Some(began), is_slow: took >= QUICK, lasts_until }))
             }
             Err(error) => {
                 tracing::warn!(%database, %error, "cannot count a database's series yet");
@@ -284,6 +284,6 @@ impl Limits {
                 return None;
             }
         }
-        Some((book, Count { edition: editions[0], began: None, lasts_until: Instant::now() }))
+        Some((book, Count { edition: editions[0], began: None, is_slow: true, lasts_until: Instant::now() }))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use windlass_catalog::Database;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Edition, SeriesHash, UNDER_WAY_FOR};
+use super::{ENDING_WITHIN, Edition, SeriesHash, UNDER_WAY_FOR};
 
 /// They take 16 MiB, for all databases together. One new series in a billion passes for a known one.
 const SETS: usize = 1 << 20;
@@ -27,9 +27,11 @@ pub(super) struct Term {
 }
 
 impl Term {
-    /// Whether a row that expires then outlasts the last write of this term.
+    /// Whether a row that expires then is not yet ending at the last write of this term.
     pub fn ends_before(self, expires_at: i64) -> bool {
-        self.ends_at.is_none_or(|it| it.saturating_add(UNDER_WAY_FOR.as_nanos() as i64) < expires_at)
+        self.ends_at.is_none_or(|it| {
+            it.saturating_add((UNDER_WAY_FOR + ENDING_WITHIN).as_nanos() as i64) < expires_at
+        })
     }
 }
 

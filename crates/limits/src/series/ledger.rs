@@ -5,7 +5,8 @@
 //! - **Two keepers share the room.** Each gives out only half of what is left until the other has heard of that. If one
 //!   departs, the other sets its half aside until a census shows what it did.
 //! - **A refusal needs a current book:** one whose census began after the request was sent, or else one that has lost nothing
-//!   by an order or by age, and has missed nothing.
+//!   by an order or by age, and has missed nothing. Where no write can wait for a census, the book follows expiry by itself.
+//! - **So does a series in a book that is past the limit.** It may be gone, and then has no place to come back to.
 
 #[cfg(test)]
 mod tests;
@@ -18,7 +19,7 @@ use windlass_base::{HashMap, HashSet, Incarnation};
 
 use super::book::Book;
 use super::message::{ClaimId, News, Promise, Receipt, Request, Saved, Verdict};
-use super::{Edition, SeriesHash, UNDER_WAY_FOR};
+use super::{ENDING_WITHIN, Edition, SeriesHash, UNDER_WAY_FOR};
 
 /// No book is kept for longer, so no time that is told of needs to be.
 pub(super) const FOR_GOOD: Duration = Duration::from_secs(365 * 86_400);
@@ -38,7 +39,9 @@ pub(super) struct Count {
     pub edition: Edition,
     /// When its census began. `None` for a copy of the fellow's.
     pub began: Option<Instant>,
-    /// None of its series expires before this.
+    /// Whether a write cannot wait for a census.
+    pub is_slow: bool,
+    /// None of its series expires before this, but for those that are ending.
     pub lasts_until: Instant,
 }
 
@@ -90,6 +93,8 @@ pub(super) struct Ledger {
     /// Series that were let in as stored, by a book that may have lost them. A census may miss their new rows.
     renewed: VecDeque<(Instant, Vec<SeriesHash>)>,
     renewed_count: usize,
+    /// Those that were let in by a book past the limit, since an order may have taken them.
+    trusted: Book,
     /// When series were last let in here without a promise.
     unseen_at: Option<Instant>,
     /// A census that began before this may have missed series of which this keeper hears nothing.
@@ -113,6 +118,7 @@ impl Ledger {
             promised: 0,
             renewed: VecDeque::new(),
             renewed_count: 0,
+            trusted: Book::new(),
             unseen_at: None,
             settled_at: now + UNDER_WAY_FOR,
             set_aside: (0, now),
@@ -130,6 +136,9 @@ impl Ledger {
         let Request { forced, wanted, .. } = request;
         if self.claims.get(&forced.claim).is_some_and(|it| it.turn > forced.turn) {
             return Step::Answer(Verdict::InDoubt);
+        }
+        while let Some(series) = self.book.pop_ended(now) {
+            self.promised += u64::from(self.held.contains_key(&series));
         }
         let (mut own, new) = (self.unstored(&forced.series), self.book.lacking(wanted));
         let mut has_place = HashSet::from_iter(own.iter().copied());
@@ -155,25 +164,47 @@ impl Ledger {
         own.truncate(if is_void { sure } else { own.len() });
         let (takes_places, taken) = (own.len() > sure, self.taken_with(forced.claim, &own, &has_place));
         let is_outdated = !self.is_fresh(terms.edition, now) || self.has_lapsed_promises(now);
-        if is_held || takes_places && taken + self.set_aside.0 > terms.limit {
+        let may_pass = !is_void && !self.may_trust(wanted, terms, sent, now);
+        if is_held || may_pass || takes_places && taken + self.set_aside.0 > terms.limit {
             self.withdraw(request, now);
             return Step::Wait { census: is_outdated, fellow: false };
         }
+        // An ending series keeps its place, and its write says whether it lasts longer now.
+        let all = || wanted.iter().chain(&forced.series).copied();
+        own.extend(all().filter(|&it| !is_void && self.book.end_of(it).is_some() && has_place.insert(it)));
         self.promise(forced, own.clone(), now);
         let (unheard, untold) = (self.fellow.unheard.len() as u64, self.fellow.last.map_or(0, |it| it.0));
         if takes_places && taken + self.set_aside.0 + unheard + untold > terms.limit {
             return Step::Wait { census: is_outdated, fellow: true };
         }
+        // The census may have missed a last row of one that has left.
+        let has_left = refused.iter().any(|&at| self.book.has_left(wanted[at as usize]));
         if !refused.is_empty()
-            && let Some(wait) = self.doubt(terms.edition, sent, now)
+            && let Some(wait) = self.doubt(terms.edition, has_left, sent, now)
         {
             return wait;
         }
         if !is_void && !self.is_fresh(terms.edition, now) {
-            let all = wanted.iter().chain(&forced.series).copied();
-            self.renew(all.filter(|&it| self.book.has(it)).collect(), now);
+            let stored = Vec::from_iter(all().filter(|&it| self.book.has(it)));
+            if self.book.count() > terms.limit && self.count.is_some_and(|it| it.edition != terms.edition) {
+                stored.iter().for_each(|&it| self.trusted.add(it));
+            }
+            self.renew(stored, now);
         }
         Step::Answer(Verdict::Decided { promised: own, refused })
+    }
+
+    /// Whether those of these series that the book has can go on. Within the limit they have their places even if they are gone.
+    fn may_trust(&self, wanted: &[SeriesHash], terms: Terms, sent: Instant, now: Instant) -> bool {
+        let in_doubt = |_: &Count| self.book.count() > terms.limit && !self.is_fresh(terms.edition, now);
+        let Some(count) = self.count.filter(in_doubt) else { return true };
+        if count.edition == terms.edition && (count.is_slow || count.began >= Some(sent)) {
+            return true;
+        }
+        // Sound senders do not wait out a slow census, and a flood does.
+        let more =
+            HashSet::from_iter(wanted.iter().filter(|&&it| self.book.has(it) && !self.trusted.has(it)));
+        more.is_empty() || count.is_slow && self.trusted.count() + more.len() as u64 <= terms.limit
     }
 
     /// Leaves a request only its forced places. So no two writes wait for each other's.
@@ -191,11 +222,11 @@ impl Ledger {
     }
 
     /// What it takes for the book to be known as current since `sent`.
-    fn doubt(&self, edition: Edition, sent: Instant, now: Instant) -> Option<Step> {
+    fn doubt(&self, edition: Edition, has_left: bool, sent: Instant, now: Instant) -> Option<Step> {
         let began = self.count.filter(|it| it.edition == edition).and_then(|it| it.began);
         if began.is_some_and(|it| it >= sent) {
             return None;
-        } else if !self.is_fresh(edition, now) || began.is_none_or(|it| it < self.settled_at) {
+        } else if has_left || !self.is_fresh(edition, now) || began.is_none_or(|it| it < self.settled_at) {
             return Some(Step::Wait { census: true, fellow: false });
         }
         match self.fellow.last.filter(|it| it.1 >= sent) {
@@ -205,7 +236,7 @@ impl Ledger {
         }
     }
 
-    /// Whether every series of the book is stored, and will be for as long as a write takes.
+    /// Whether every series of the book is stored, and will be for as long as a write takes unless it is ending.
     fn is_fresh(&self, edition: Edition, now: Instant) -> bool {
         self.count.is_some_and(|it| it.edition == edition && now + UNDER_WAY_FOR < it.lasts_until)
     }
@@ -216,10 +247,13 @@ impl Ledger {
     }
 
     /// Whether a census would tell something that the next refusal will need.
-    pub fn is_outdated(&self, edition: Edition, now: Instant) -> bool {
+    pub fn is_outdated(&self, Terms { limit, edition }: Terms, now: Instant) -> bool {
         let is_unsettled =
             |it: Count| it.began.is_none_or(|it| it < self.settled_at) && self.settled_at < now;
-        self.count.is_none_or(|it| it.edition != edition || is_unsettled(it)) || self.has_lapsed_promises(now)
+        let is_nearly_full = self.book.count() >= limit - limit / 10;
+        let runs_out = |it: Count| it.is_slow && is_nearly_full && it.lasts_until < now + ENDING_WITHIN / 2;
+        self.count.is_none_or(|it| it.edition != edition || is_unsettled(it) || runs_out(it))
+            || self.has_lapsed_promises(now)
     }
 
     /// The distinct ones that the book lacks.
@@ -283,7 +317,10 @@ impl Ledger {
             self.promised -= u64::from(!is_stored);
             if self.fellow.unheard.contains(series) && !self.fellow.saved.contains_key(series) {
                 match self.count.filter(|_| is_stored) {
-                    Some(count) => _ = self.fellow.saved.insert(*series, (count.edition, count.lasts_until)),
+                    Some(count) => {
+                        let until = self.book.end_of(*series).unwrap_or(count.lasts_until);
+                        self.fellow.saved.insert(*series, (count.edition, until));
+                    }
                     None => _ = self.fellow.unheard.remove(series),
                 }
             }
@@ -299,7 +336,7 @@ impl Ledger {
 
     /// Counted anew, since a series can pass for one that is already there.
     fn add_to_book(&mut self, series: &[SeriesHash]) {
-        series.iter().for_each(|&it| _ = self.book.add(it));
+        series.iter().for_each(|&it| self.book.add(it));
         self.promised = self.held.keys().filter(|&&it| !self.book.has(it)).count() as u64;
     }
 
@@ -371,7 +408,7 @@ impl Ledger {
             return None;
         };
         let old = std::mem::replace(&mut self.book, book);
-        (self.count, self.is_new) = (Some(count), false);
+        (self.count, self.is_new, self.trusted) = (Some(count), false, Book::new());
         self.add_to_book(&[]);
         since.into_iter().for_each(|it| self.store(it, now));
         let is_over = |until: Instant| count.began.is_some_and(|began| until < began);

@@ -47,6 +47,10 @@ const PATIENCE: Duration = Duration::from_millis(2600);
 const COUNT_PATIENCE: Duration = Duration::from_secs(20);
 /// A write that was let in this long ago has been saved, or never will be.
 const UNDER_WAY_FOR: Duration = Duration::from_secs(6);
+/// A write can wait for a census that takes less, and for the one before it.
+const QUICK: Duration = Duration::from_secs(1);
+/// A census notes the end of each series whose last row expires within this, and every write of such a one asks a keeper.
+const ENDING_WITHIN: Duration = Duration::from_secs(300);
 
 /// Tells a series from the others of its database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

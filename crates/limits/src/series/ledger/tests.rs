@@ -1,12 +1,14 @@
 //! Two ledgers against a model of what is stored, with writes that fail or report nothing, expiry, deletes, a cut link,
-//! keepers that are replaced, and cold starts.
+//! keepers that are replaced, cold starts, censuses that no write can wait for, and more series than the limit.
 
 use super::*;
+use crate::series::census::Tally;
 
 const LIMIT: u64 = 12;
 const TICK: Duration = Duration::from_millis(100);
 /// In ticks.
 const WRITE_TAKES: u64 = 40;
+const SLOW_CENSUS: Duration = Duration::from_secs(5);
 
 struct Dice(u64);
 
@@ -17,11 +19,15 @@ impl Dice {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Faults {
     deletes: bool,
     expiry: bool,
     keepers: bool,
+    /// Censuses are slow. The series that are stored at first then expire one by one, and rows that are written last.
+    is_large: bool,
+    /// So many are stored at first.
+    stored: u64,
 }
 
 struct Keeper {
@@ -56,6 +62,8 @@ struct World {
     numbers: u64,
     /// Lines that were let in and refused.
     answers: [usize; 2],
+    /// Writes that had no answer in time.
+    timeouts: usize,
 }
 
 fn series(number: u64) -> SeriesHash {
@@ -79,7 +87,12 @@ impl World {
             writes,
             numbers: 2,
             answers,
+            timeouts: 0,
         };
+        for number in 0..faults.stored {
+            let lasts = if faults.is_large { TICK * world.dice.below(1500) as u32 } else { FOR_GOOD };
+            world.stored.insert(series(number), now + lasts);
+        }
         world.introduce();
         world
     }
@@ -100,10 +113,16 @@ impl World {
     fn count(&mut self, at: usize) {
         let keeper = &mut self.keepers[at];
         if keeper.ledger.begin_census(self.edition, self.now) {
-            let (mut book, lasts_until) =
-                (Book::new(), self.stored.values().copied().min().unwrap_or(self.now + FOR_GOOD));
-            self.stored.keys().for_each(|&it| _ = book.add(it));
-            keeper.census = Some((book, Count { edition: self.edition, began: Some(self.now), lasts_until }));
+            let (mut tally, is_slow) = (Tally::new(), self.faults.is_large);
+            for (&series, &until) in &self.stored {
+                match until - self.now {
+                    lasts if lasts < ENDING_WITHIN => tally.add_ending(series, lasts),
+                    lasts => tally.add_lasting(series, lasts),
+                }
+            }
+            let (book, lasts_until) = tally.into_book(self.now, SLOW_CENSUS * is_slow.into());
+            keeper.census =
+                Some((book, Count { edition: self.edition, began: Some(self.now), is_slow, lasts_until }));
         }
     }
 
@@ -160,6 +179,7 @@ impl World {
             }
             _ => {
                 ledger.withdraw(&write.request, self.now);
+                self.timeouts += 1;
                 false
             }
         }
@@ -233,10 +253,15 @@ impl World {
             if self.dice.below(3) == 0 {
                 self.exchange(at);
             }
-            if let Some(counted) = self.keepers[at].census.take_if(|_| self.dice.below(4) == 0) {
+            let is_due = |it: &Count| !it.is_slow || it.began.is_some_and(|it| it + SLOW_CENSUS <= self.now);
+            if let Some(counted) =
+                self.keepers[at].census.take_if(|it| is_due(&it.1) && self.dice.below(4) == 0)
+            {
                 self.keepers[at].ledger.end_census(Some(counted), self.now);
             }
-            if self.keepers[at].ledger.is_outdated(self.edition, self.now) && self.dice.below(20) == 0 {
+            if self.keepers[at].ledger.is_outdated(Terms { limit: LIMIT, edition: self.edition }, self.now)
+                && self.dice.below(20) == 0
+            {
                 self.count(at);
             }
         }
@@ -249,15 +274,16 @@ fn run(faults: Faults, most_stored: u64) {
         let mut world = World::new(seed, faults);
         for _ in 0..1500 {
             world.disturb();
+            let before = world.stored.len() as u64;
             world.tick(false);
             assert!(
-                world.stored.len() as u64 <= most_stored,
+                world.stored.len() as u64 <= most_stored.max(before),
                 "seed {seed}: {} are stored",
                 world.stored.len()
             );
         }
         // With the faults at an end, all the room is to be had, and then lines are refused.
-        (world.is_cut, world.faults) = (false, Faults { deletes: false, expiry: false, keepers: false });
+        (world.is_cut, world.faults) = (false, Faults::default());
         (0..600).for_each(|_| world.tick(true));
         let (before, refused) = (world.stored.len() as u64, world.answers[1]);
         for _ in 0..5 {
@@ -276,21 +302,61 @@ fn run(faults: Faults, most_stored: u64) {
 
 #[test]
 fn no_line_is_refused_wrongly_and_the_limit_holds_through_failed_writes_and_deletes() {
-    run(Faults { deletes: true, expiry: false, keepers: false }, LIMIT);
+    run(Faults { deletes: true, ..Faults::default() }, LIMIT);
 }
 
 #[test]
 fn so_it_is_while_series_expire() {
-    run(Faults { deletes: true, expiry: true, keepers: false }, LIMIT);
+    run(Faults { deletes: true, expiry: true, ..Faults::default() }, LIMIT);
 }
 
 #[test]
 fn so_it_is_while_keepers_are_apart_or_replaced() {
-    run(Faults { deletes: false, expiry: false, keepers: true }, LIMIT);
+    run(Faults { keepers: true, ..Faults::default() }, LIMIT);
 }
 
 /// Series that are in one keeper's book go on, though the other may have given their places away.
 #[test]
 fn with_both_no_line_is_refused_wrongly() {
-    run(Faults { deletes: true, expiry: true, keepers: true }, 2 * LIMIT);
+    run(Faults { deletes: true, expiry: true, keepers: true, ..Faults::default() }, 2 * LIMIT);
+}
+
+#[test]
+fn deleted_series_do_not_come_back_past_the_limit() {
+    run(Faults { deletes: true, stored: 3 * LIMIT, ..Faults::default() }, LIMIT);
+}
+
+/// Series that are not written to meanwhile count for nothing until the census has ended.
+#[test]
+fn at_most_the_limit_of_them_come_back_during_a_slow_census() {
+    let mut world = World::new(0, Faults { is_large: true, ..Faults::default() });
+    world.stored = (0..10 * LIMIT).map(|it| (series(it), world.now + FOR_GOOD)).collect();
+    (0..300).for_each(|_| world.tick(true));
+    world.edition.0 += 1;
+    world.stored.retain(|&it, _| it == series(0));
+    for wanted in [0..10 * LIMIT, 0..1].into_iter().chain((1..10 * LIMIT).map(|it| it..it + 1)) {
+        world.send(wanted.map(series).collect(), false);
+    }
+    world.tick(true);
+    assert!(world.writes[1].taken.is_some(), "a stored series waits");
+    (0..300).for_each(|_| world.tick(true));
+    assert_eq!(world.stored.len() as u64, LIMIT);
+}
+
+#[test]
+fn so_it_is_while_a_book_follows_expiry_by_itself() {
+    run(Faults { deletes: true, is_large: true, stored: LIMIT, ..Faults::default() }, LIMIT);
+}
+
+#[test]
+fn no_write_waits_for_a_slow_census_because_series_expire() {
+    for (seed, stored) in (0..100).zip([LIMIT, 2 * LIMIT].into_iter().cycle()) {
+        let mut world = World::new(seed, Faults { is_large: true, stored, ..Faults::default() });
+        (0..400).for_each(|_| world.tick(true));
+        for number in 100..125 {
+            world.send(vec![series(number), series(number + 100)], false);
+            (0..45).for_each(|_| world.tick(true));
+        }
+        assert!(world.timeouts == 0 && world.stored.len() as u64 == LIMIT, "seed {seed}");
+    }
 }
