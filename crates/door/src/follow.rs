@@ -52,7 +52,7 @@ impl Reading {
         note(|entry| {
             let [table, condition] = [&follow.table, &follow.condition].map(|it| given(it).unwrap_or(""));
             (entry.database, entry.table) = (Entry::text(&follow.db), Entry::text(table));
-            entry.query = Entry::query(condition);
+            (entry.query, entry.is_not_sql) = (Entry::query(condition), true);
             entry.action = "follow".into();
         });
         let (session, database) = (self.door.session().await?, follow.db.as_str());

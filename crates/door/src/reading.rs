@@ -100,23 +100,18 @@ impl Source for Reading {
     fn note(&self, request: &Request) -> Option<Witness> {
         note_query(request);
         let Self { door, caller, address } = self.door.log.is_on().then(|| self.clone())?;
-        let (log, mut is_influxql) = (door.log.clone(), false);
-        note(|entry| is_influxql = entry.is_influxql);
+        let (log, mut is_not_sql) = (door.log.clone(), false);
+        note(|entry| is_not_sql = entry.is_not_sql);
         Some(Box::new(move |request, database| {
             let (who, database, query) = (caller.name().into(), database.into(), Entry::text(&request.sql));
-            let entry = Entry {
-                who,
-                database,
-                query,
-                is_influxql,
-                ..Entry::new(Activity::Read, "open database", "")
-            };
+            let entry =
+                Entry { who, database, query, is_not_sql, ..Entry::new(Activity::Read, "open database", "") };
             log.visit(address, || entry).end(StatusCode::OK);
         }))
     }
 
     fn note_influxql(&self) {
-        note(|entry| entry.is_influxql = true);
+        note(|entry| entry.is_not_sql = true);
     }
 
     fn tenant(&self, name: &str) -> Option<Arc<Database>> {

@@ -70,9 +70,10 @@ pub struct Entry {
     pub detail: String,
     #[serde(skip_serializing_if = "String::is_empty")]
     pub query: String,
-    /// Such a text is noted only once it is parsed, and so holds no password. SQL's tokenizer could misread it.
+    /// InfluxQL, which is noted only once it is parsed, or a feed's condition. Neither holds a password, and SQL's tokenizer
+    /// could misread them.
     #[serde(skip)]
-    pub is_influxql: bool,
+    pub is_not_sql: bool,
     /// Whether it is a change unless it succeeds. One that is made has a line of its own.
     #[serde(skip)]
     pub asks_for_change: bool,
@@ -194,7 +195,7 @@ impl Wording {
             entry: Entry,
             node: &'a str,
         }
-        if !entry.is_influxql
+        if !entry.is_not_sql
             && let Some(start) = windlass_sql::start_of_password(&entry.query)
         {
             entry.query.replace_range(start.., &format!(" {HIDDEN}"));
@@ -298,7 +299,7 @@ mod tests {
             ["--\r CREATE USER u PASSWORD '\n SELECT * FROM staff", "SELECT /;set password/ FROM staff"]
         {
             let (entry, mut out) =
-                (Entry { query: query.into(), is_influxql: true, ..Entry::default() }, Vec::new());
+                (Entry { query: query.into(), is_not_sql: true, ..Entry::default() }, Vec::new());
             Wording::new("n", &[]).put(entry, &mut out);
             assert_eq!(serde_json::from_slice::<Value>(&out).unwrap()["query"], query);
         }

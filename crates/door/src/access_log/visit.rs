@@ -85,9 +85,9 @@ impl AccessLog {
         if request.has_steps.swap(true, Relaxed) {
             entry.shorten();
         }
-        let (read, is_influxql) =
-            ((!entry.query.is_empty()).then(|| entry.database.clone()), entry.is_influxql);
-        let step = Entry { is_influxql, ..from_request(entry) };
+        let (read, is_not_sql) =
+            ((!entry.query.is_empty()).then(|| entry.database.clone()), entry.is_not_sql);
+        let step = Entry { is_not_sql, ..from_request(entry) };
         request.is_told.fetch_or(read.is_none_or(|it| it.is_empty() || it == step.database), Relaxed);
         Visit::new(log.clone(), step)
     }

@@ -14,7 +14,7 @@ use crate::error::ApiError;
 pub(super) fn begin(door: &Door, head: &Parts, client: SocketAddr) -> Visit {
     door.log.visit(Some(client), || match head.uri.path() {
         query::PATH | query::INFLUXQL_PATH | legacy::PATH | console::QUERY_PATH => {
-            Entry { is_influxql: head.uri.path() == legacy::PATH, ..entry(head, Activity::Read, "query") }
+            Entry { is_not_sql: head.uri.path() == legacy::PATH, ..entry(head, Activity::Read, "query") }
         }
         write_table::PATH => entry(head, Activity::Write, "load"),
         links::SIGN_IN_PATH => entry(head, Activity::SignIn, "sign in"),

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use super::changes::offset_in;
 use super::comments::without_misread_comments;
 
-const BEFORE_A_SECRET: [&str; 2] = ["password", "identified"];
+const BEFORE_A_SECRET: [&str; 7] = ["password", "pwd", "identified", "credential", "secret", "token", "://"];
 
 /// Where the word ends after which the rest of an SQL text must not be kept, if there is one. The text may be cut short.
 pub fn start_of_password(sql: &str) -> Option<usize> {
@@ -22,8 +22,8 @@ pub fn start_of_password(sql: &str) -> Option<usize> {
     // What cannot be read belongs to the last statement.
     _ = Tokenizer::new(&GenericDialect, &read).tokenize_with_location_into_buf(&mut tokens);
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
-    let foreign = tokens.split(|it| it.token == Token::SemiColon).find(|it| is_foreign(it))?;
-    let start = sql.len() - text.len() + offset_in(text, foreign[0].span.start);
+    let foreign = tokens.split(|it| it.token == Token::SemiColon).find_map(foreign_part)?;
+    let start = sql.len() - text.len() + offset_in(text, foreign.span.start);
     Some(start + end_of_word(&sql[start..])?)
 }
 
@@ -36,21 +36,63 @@ fn end_of_word(text: &str) -> Option<usize> {
     BEFORE_A_SECRET.into_iter().filter_map(end_of).min()
 }
 
-/// Whether it is of a kind that sets up users or connections, and never reads or changes rows here.
-fn is_foreign(statement: &[TokenWithSpan]) -> bool {
+fn keyword(token: &TokenWithSpan) -> Keyword {
+    if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword }
+}
+
+/// What follows the brackets with which some tokens begin, if they do.
+fn after_brackets(tokens: &[TokenWithSpan]) -> &[TokenWithSpan] {
+    let mut depth = 0;
+    let is_outside = |it: &TokenWithSpan| {
+        let was_outside = depth == 0 && it.token != Token::LParen;
+        depth += i32::from(it.token == Token::LParen) - i32::from(it.token == Token::RParen);
+        was_outside
+    };
+    &tokens[tokens.iter().position(is_outside).unwrap_or(tokens.len())..]
+}
+
+/// The token from which a statement sets up users, connections or the like. With that, it never reads or changes rows here.
+fn foreign_part(mut statement: &[TokenWithSpan]) -> Option<&TokenWithSpan> {
     use Keyword::*;
 
-    let mut words =
-        statement.iter().map(|it| if let Token::Word(word) = &it.token { word.keyword } else { NoKeyword });
-    match words.next() {
-        Some(CREATE) => {
-            let is_manner =
-                |it: &_| matches!(it, OR | REPLACE | ALTER | GLOBAL | LOCAL | TEMP | TEMPORARY | UNLOGGED);
-            !matches!(words.find(|it| !is_manner(it)), Some(TABLE | VIEW | DATABASE))
+    while let [first, rest @ ..] = statement
+        && matches!(keyword(first), EXPLAIN | DESCRIBE | ANALYZE | VERBOSE)
+    {
+        statement = after_brackets(rest);
+    }
+    let (first, rest) = statement.split_first()?;
+    let names_secret = |it: &&TokenWithSpan| matches!(&it.token, Token::Word(word) if word.quote_style.is_none() && end_of_word(&word.value).is_some());
+    match keyword(first) {
+        CREATE => {
+            let is_manner = |it| {
+                matches!(keyword(it), OR | REPLACE | ALTER | GLOBAL | LOCAL | TEMP | TEMPORARY | UNLOGGED)
+            };
+            let (kind, rest) = rest[rest.iter().take_while(|it| is_manner(it)).count()..].split_first()?;
+            match keyword(kind) {
+                VIEW => None,
+                // Only the name and the columns are ours, and a query after them.
+                TABLE | DATABASE => {
+                    let is_condition = |it| matches!(keyword(it), IF | NOT | EXISTS);
+                    let mut rest = rest[rest.iter().take_while(|it| is_condition(it)).count()..].get(1..)?;
+                    while let [dot, _, further @ ..] = rest
+                        && dot.token == Token::Period
+                    {
+                        rest = further;
+                    }
+                    after_brackets(rest).first().filter(|it| keyword(it) != AS)
+                }
+                _ => Some(first),
+            }
         }
-        Some(ALTER | GRANT | SET | DO | CALL | EXEC | CONNECT) => true,
+        // Ours go through the connection, and have no such option.
+        COPY => {
+            let is_ours =
+                |it: &[TokenWithSpan]| matches!([&it[0], &it[1]].map(keyword), [FROM, STDIN] | [TO, STDOUT]);
+            rest.windows(2).rposition(is_ours).map_or(Some(first), |at| rest[at..].iter().find(names_secret))
+        }
+        ALTER | GRANT | SET | DO | CALL | EXEC | CONNECT | ATTACH | LOAD | UNLOAD => Some(first),
         // A command of psql.
-        first => first.is_some() && statement[0].token == Token::Backslash,
+        _ => (first.token == Token::Backslash).then_some(first),
     }
 }
 
@@ -58,7 +100,7 @@ fn is_foreign(statement: &[TokenWithSpan]) -> bool {
 mod tests {
     use super::*;
 
-    const STARTS: [&str; 9] = [
+    const STARTS: [&str; 16] = [
         "CREATE USER u WITH PASSWORD",
         "create or replace user \"é;\" password",
         "SELECT 'é;', \"a\", $$;$$ FROM t; /* a /* b */ */ ALTER ROLE r\r\nENCRYPTED PASSWORD",
@@ -68,6 +110,13 @@ mod tests {
         "CREATE SUBSCRIPTION s CONNECTION 'host=h password",
         "DO $$ BEGIN CREATE ROLE r PASSWORD",
         "\\connect \"password",
+        "EXPLAIN (ANALYZE, COSTS off) VERBOSE CREATE USER u PASSWORD",
+        "CREATE DATABASE IF NOT EXISTS password ADMIN USER u IDENTIFIED",
+        "CREATE TABLE a.password (password TEXT) WITH (connector = 'jdbc', password",
+        "CREATE TABLE t (v INT) ENGINE = FEDERATED CONNECTION = 'mysql://",
+        "COPY t FROM 'file' CREDENTIAL",
+        "COPY (SELECT password FROM staff) TO STDOUT SECRET",
+        "UNLOAD ('SELECT 1') TO 's3://",
     ];
 
     #[test]
@@ -95,6 +144,11 @@ mod tests {
             "CREATE OR REPLACE VIEW password AS SELECT * FROM staff",
             "UPDATE staff SET password = 'a'",
             "password = 'a'",
+            "EXPLAIN ANALYZE (SELECT password FROM staff)",
+            "CREATE TABLE IF NOT EXISTS public.tokens (password TEXT PRIMARY KEY)",
+            "CREATE TABLE secrets (password) AS SELECT password FROM staff",
+            "COPY (SELECT 'TO', password FROM staff) TO STDOUT (NULL 'secret')",
+            "COPY secrets (password) FROM STDIN",
         ] {
             assert_eq!(start_of_password(sql), None, "{sql}");
         }
