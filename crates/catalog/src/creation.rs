@@ -11,7 +11,7 @@ use windlass_base::{DatabaseId, Sequence, TableId};
 
 use crate::{Change, Database, Record, Scope};
 
-const CREATED: DatabaseId = DatabaseId(0);
+pub(crate) const CREATED: DatabaseId = DatabaseId(0);
 
 /// Which of a database's tables, or with `None` whether it itself, was created with a period, as far as this node has
 /// applied the entries. That is all that a request in progress here can have raced, so no checkpoint keeps it, and it

@@ -129,10 +129,16 @@ impl Catalog {
     }
 
     /// Makes a policy the default of `database` again, if it returns under its own name and no other has become that.
-    pub(crate) fn return_default(&self, database: DatabaseId, former: &str, name: &str) -> Option<Change> {
-        let (family, policy) = name.split_once('/').filter(|_| name == former)?;
-        (self.database_named(family)?.id == database && self.default_policy(family) == Some(AUTOGEN))
-            .then(|| Change::set_default_policy(database, policy))
+    pub(crate) fn return_default(&self, database: DatabaseId, former: &str, name: &str) -> Vec<Change> {
+        let Some((family, policy)) = name.split_once('/').filter(|_| name == former) else {
+            return Vec::new();
+        };
+        let found = self
+            .database_named(family)
+            .filter(|it| it.id == database && it.default_policy() == Some(AUTOGEN));
+        let Some(found) = found else { return Vec::new() };
+        let limits = self.database_named(name).into_iter().flat_map(|it| found.pass_limits_to(Some(it)));
+        limits.chain([Change::set_default_policy(database, policy)]).collect()
     }
 
     /// The changes that bring a dropped database back as `name`, with the policies that were dropped with it.

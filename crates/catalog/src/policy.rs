@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use windlass_base::DatabaseId;
 
-use crate::records::DEFAULT_POLICY;
+use crate::creation::CREATED;
+use crate::records::{DATABASE_LIMIT, DEFAULT_POLICY, WRITE_LIMIT};
 use crate::{Catalog, Change, Database, Record, Refusal, Rollup, Scope};
 
 pub const AUTOGEN: &str = "autogen";
@@ -46,6 +47,16 @@ impl Change {
 }
 
 impl Database {
+    /// The changes that give its limits to the `policy` that becomes its default, and so gets its senders. That keeps those of
+    /// its own. `None` is the one that the intent has just created.
+    pub fn pass_limits_to(&self, policy: Option<&Self>) -> Vec<Change> {
+        let scope = Scope::Database(policy.map_or(CREATED, |it| it.id));
+        let limits = [DATABASE_LIMIT, WRITE_LIMIT].into_iter().flat_map(|id| self.attachments.of_type(id));
+        let lacks =
+            |it: &&Record| policy.is_none_or(|of| of.attachments.get(it.id, scope, &it.key).is_none());
+        limits.filter(lacks).map(|it| Change::Attach(Record { scope, ..it.clone() })).collect()
+    }
+
     pub(crate) fn default_policy(&self) -> Option<&str> {
         str::from_utf8(self.attachments.get(DEFAULT_POLICY, Scope::Database(self.id), &[])?).ok()
     }

@@ -153,6 +153,9 @@ impl Manager<'_> {
         {
             match self.catalog.database_named(&policy.database) {
                 Some(database) => {
+                    if default != self.default_of(&policy.database) {
+                        changes.extend(database.pass_limits_to(stored));
+                    }
                     changes.extend((!policy.is_default).then(|| Hint::FirstDefault.on(database.id)));
                     changes.push(Change::set_default_policy(database.id, default))
                 }

@@ -132,7 +132,7 @@ impl Draft<'_> {
             }
             Taken::Forfeit { .. } => Ok(()),
             Taken::DefaultOf { database } => {
-                self.catalog.return_default(database, former, name).map_or(Ok(()), |it| self.change(&it))
+                self.catalog.return_default(database, former, name).iter().try_for_each(|it| self.change(it))
             }
         }
     }
