@@ -7,7 +7,7 @@ use windlass_base::DatabaseId;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::names::check_length;
-use crate::records::{CLAIMS, GROUP, SIGNED_BATCHES};
+use crate::records::{CLAIMS, GROUP, SIGNED_BATCHES, TOKEN_V2};
 use crate::{Catalog, Change, Grant, Refusal, Terms, Token, TokenHash};
 
 /// The most groups that a cluster may have, since every checkpoint's root carries them.
@@ -51,6 +51,13 @@ impl Catalog {
         }
         let found = self.token_as_listed(holder).zip(self.database(database));
         found.is_some_and(|(group, database)| self.is_granted(&database.name, |it| group.may_write(it)))
+    }
+
+    /// Whether only its receiver can tell if a batch that names this may be saved at the wall time `now`. That has the issuer's
+    /// token with its key and expiry, and judges the expiry of any token.
+    pub fn may_have_lapsed(&self, holder: &TokenHash, now: i64) -> bool {
+        let with_terms = || Token::read(TOKEN_V2, self.attachments.get(TOKEN_V2, Scope::Cluster, holder)?);
+        is_group(holder) || with_terms().is_some_and(|it| it.has_expired(now))
     }
 
     /// In no useful order.

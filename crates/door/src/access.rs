@@ -263,16 +263,18 @@ impl<'a> WritePermit<'a> {
     }
 
     /// The writer checks the token again, or else a group by which its bearer may write to `database`.
-    pub fn author(&self, catalog: &Catalog, database: &str, presence: Option<Presence>) -> Author {
-        Author {
-            token: if let Caller::Scoped(token) = self.caller {
-                token.holder(catalog, database)
-            } else {
-                None
-            },
-            presence,
-            is_backlog: false,
-        }
+    /// It asks this node whether that has expired, or lost its key.
+    pub fn author(&self, session: &Session, database: &str, presence: Option<Presence>) -> Author {
+        let Caller::Scoped(token) = self.caller else { return Author { presence, ..Author::default() } };
+        let presence = match token.terms.expires_at.is_some() || token.listed_hash().is_none() {
+            true => {
+                let (token, clock) = (token.clone(), session.shards.clock());
+                let has_lapsed = move || token.is_withdrawn() || token.has_expired(clock.for_tokens());
+                Some(presence.unwrap_or_default().until(has_lapsed))
+            }
+            false => presence,
+        };
+        Author { token: token.holder(&session.log.current(), database), presence, is_backlog: false }
     }
 
     pub fn was_refused(&self) -> bool {

@@ -31,17 +31,30 @@ impl Author {
 
 /// Whether a client is known to wait for its answer. Clones share it.
 #[derive(Clone, Default)]
-pub struct Presence(Arc<OnceLock<Instant>>);
+pub struct Presence {
+    doubted: Arc<OnceLock<Instant>>,
+    has_lapsed: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
+}
 
 impl Presence {
+    /// The same client, whose batches count as given up once its token `has_lapsed`.
+    #[must_use]
+    pub fn until(self, has_lapsed: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { has_lapsed: Some(Arc::new(has_lapsed)), ..self }
+    }
+
+    pub(crate) fn waits(&self) -> bool {
+        self.in_doubt_since().is_none() && self.has_lapsed.as_ref().is_none_or(|it| !it())
+    }
+
     /// Says, for good, that the client may have given up at any time after `since`. Its batches are then
     /// late ones: they are saved unless they would undo what has come since.
     pub fn doubt(&self, since: Instant) {
-        let _ = self.0.set(since);
+        let _ = self.doubted.set(since);
     }
 
     pub fn in_doubt_since(&self) -> Option<Instant> {
-        self.0.get().copied()
+        self.doubted.get().copied()
     }
 }
 

@@ -46,8 +46,9 @@ impl Awaited {
 
     fn of(&self, mut ids: Vec<u64>) -> Vec<u64> {
         let awaited = self.0.lock();
-        let waits = |presence: &Presence| presence.in_doubt_since().is_none();
-        ids.retain(|id| awaited.get(id).is_some_and(|(presence, _)| presence.as_ref().is_none_or(waits)));
+        ids.retain(|id| {
+            awaited.get(id).is_some_and(|(presence, _)| presence.as_ref().is_none_or(Presence::waits))
+        });
         ids
     }
 }

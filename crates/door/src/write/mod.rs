@@ -153,7 +153,7 @@ impl Door {
         let session = self.open_session().await?;
         session.shards.clock().check_wall().await;
         let grant = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
-        let author = permit.author(&session.log.current(), target.name(), Some(sender.presence()));
+        let author = permit.author(&session, target.name(), Some(sender.presence()));
         let author = &Author { is_backlog: ticket.is_backlog(), ..author };
         let permit = Permit { grant, author, points: Some(&tab.parsed) };
         // Its client may since have written a newer value through another node, which this one would replace.
@@ -214,7 +214,7 @@ impl Reading {
             record.tab.pay_for_piece(&lines, is_first).await?;
             let is_granted = leave.in_session(&session).await?;
             let grant = &|catalog: &Catalog, database: &str| is_granted(catalog, database) && holds(catalog);
-            let author = &leave.author(&session.log.current(), target.name(), None);
+            let author = &leave.author(&session, target.name(), None);
             let permit = Permit { grant, author, points: Some(&record.tab.parsed) };
             record.usage.bytes = lines.len() as u64;
             verdict(session.receiver.write_after(Duration::ZERO, target, permit, lines, options).await)

@@ -64,6 +64,11 @@ impl Permit {
         self.member.is_none().then_some(self.hash)
     }
 
+    /// Whether the issuer has withdrawn the key that signed it.
+    pub fn is_withdrawn(&self) -> bool {
+        self.member.as_ref().is_some_and(|it| it.is_withdrawn.load(Relaxed))
+    }
+
     /// The hash of the token, or of a group that lets its bearer write to this database.
     pub fn holder(&self, catalog: &Catalog, database: &str) -> Option<TokenHash> {
         let Some(Member { groups, .. }) = &self.member else { return Some(self.hash) };

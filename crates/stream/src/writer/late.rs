@@ -10,7 +10,7 @@
 //! all that lies before it was sent during that wait, and any order is right. If not, it is refused.
 //!
 //! A deletion of the series that a scan finds may erase nothing. It [fences](crate::Streams::fence) the stream first,
-//! which contests every batch that names an earlier slot.
+//! which contests every batch that names an earlier slot. So is one whose token may have lapsed on the way.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -178,9 +178,11 @@ impl Writer {
 
     /// Refuses the contested batches that nobody waits for, and returns the others in their order.
     pub(super) async fn refuse_abandoned(&self, batches: Vec<Waiting>) -> Vec<Waiting> {
-        let catalog = self.node.log.current();
+        let (catalog, now) = (self.node.log.current(), self.env.wall_nanos());
         let is_contested = |batch: &Waiting| {
-            (batch.shares_point || catalog.invalidated_since(batch.database, batch.awaited_at))
+            (batch.shares_point
+                || batch.token.is_some_and(|it| catalog.may_have_lapsed(&it, now))
+                || catalog.invalidated_since(batch.database, batch.awaited_at))
                 && obeys("A contested batch is saved only while its client waits")
         };
         let mut contested = BTreeMap::<_, (Vec<_>, Duration)>::new();
