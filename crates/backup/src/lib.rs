@@ -36,8 +36,8 @@ use bytes::Bytes;
 use windlass_base::Env;
 use windlass_blob::s3::{S3, S3Args, SegmentStoreArgs};
 use windlass_blob::{
-    Bucket, INHERITED_KEY, LANDMARKS, OUTDATED, RESTORE_MARKER, RESTORED_KEY, SHARD_LANDMARKS, StoreError,
-    pairing,
+    Bucket, DOUBTS, INHERITED_KEY, LANDMARKS, OUTDATED, RESTORE_MARKER, RESTORED_KEY, SHARD_LANDMARKS,
+    StoreError, pairing,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -210,7 +210,7 @@ fn is_left_out(key: &str) -> bool {
 /// Keys that are about a bucket or a backup, and that no cluster would take for its own. A starting node leaves trials even in
 /// an emptied bucket that it then refuses, which must still count as empty. Consoles make keys for folders.
 fn counts_for_nothing(key: &str) -> bool {
-    ["cluster/trial-", NOTICES, LANDMARKS, SHARD_LANDMARKS, OUTDATED]
+    ["cluster/trial-", DOUBTS, NOTICES, LANDMARKS, SHARD_LANDMARKS, OUTDATED]
         .iter()
         .any(|start| key.starts_with(start))
         || key.ends_with('/')

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::Env;
 use windlass_blob::pairing::{self, Pairer};
@@ -84,6 +84,12 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
         };
     }
     let pairer = pairer_for(args, &backup, &bucket).await?;
+    let env = Env::system();
+    let check_deletes = async || {
+        let advice = "the restore cannot go on in this bucket yet, though it can begin anew in an empty one";
+        bucket.check_deletes_have_ended(&env).await.context(advice)
+    };
+    check_deletes().await?;
     let mut present = contents(&bucket).await?;
     let note = |done: &Index| {
         let planned = backup.keys().map(|key| (key.to_owned(), done.get(key)));
@@ -134,7 +140,13 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     });
     let stale: Vec<String> =
         present.extract_if(.., |key, _| backup.index.get(key).is_none()).map(|it| it.0).collect();
-    delete(&bucket, &stale).await?;
+    // What an earlier backup of the same cluster had stays garbage. The keys of a later one are used again.
+    match prepared_from.is_some() && args.at.is_none() {
+        true => bucket.segments().delete_all(&stale).await?,
+        false => bucket.delete_for_reuse(&env, &stale).await?,
+    }
+    bucket.segments().catch_up().await?;
+    check_deletes().await?;
     bucket.put(RESTORE_MARKER, note(&done)).await?;
 
     let (mut copied, mut failures) =
@@ -176,7 +188,9 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
         }
     } else {
         // An older form of a lost object would be taken for the right one.
-        delete(&bucket, &not_put).await?;
+        bucket.delete_for_reuse(&env, &not_put).await?;
+        bucket.segments().catch_up().await?;
+        check_deletes().await?;
         if let Some((cluster, last)) = (args.contents.last_run)(backup.clone()).await? {
             note_inherited(&bucket, cluster, last).await?;
         }
@@ -215,11 +229,6 @@ async fn pairer_for(args: &BackupArgs, backup: &Backup, bucket: &Bucket) -> Resu
         bail!("the segment store holds {}; give --segment-store an empty bucket", stranger.key);
     }
     Ok(Some(pairer))
-}
-
-async fn delete(bucket: &Bucket, keys: &[String]) -> Result<()> {
-    bucket.segments().delete_all(keys).await?;
-    Ok(bucket.segments().catch_up().await?)
 }
 
 /// What both tiers hold.

@@ -29,7 +29,7 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
 /// More than an Ethernet frame holds.
 const LARGE_PUT_BYTES: usize = 1500;
 /// S3's limit.
-const KEYS_PER_DELETE: usize = 1000;
+pub(crate) const KEYS_PER_DELETE: usize = 1000;
 /// For a store that takes one key a request.
 const DELETES_AT_ONCE: usize = 16;
 const FIRST_BACKOFF: Duration = Duration::from_millis(5);
@@ -246,7 +246,7 @@ impl Bucket {
     /// Deletes keys with one request for each thousand, if the store can. After an error any of them may be gone.
     pub async fn delete_all(&self, keys: &[String]) -> Result<(), StoreError> {
         for keys in keys.chunks(KEYS_PER_DELETE) {
-            if self.shared.backend.deletes_in_bulk() {
+            if self.deletes_in_bulk() {
                 self.retry(Verb::Delete, &keys[0], 0, || self.shared.backend.delete_many(keys)).await?;
             } else {
                 let deletes = stream::iter(0..keys.len()).map(|at| self.delete(&keys[at]));
@@ -254,6 +254,10 @@ impl Bucket {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn deletes_in_bulk(&self) -> bool {
+        self.shared.backend.deletes_in_bulk()
     }
 
     /// See [`Backend::list`].

@@ -5,6 +5,7 @@
 
 mod backend;
 mod bucket;
+mod doubts;
 mod hedge;
 mod kind;
 mod memory;
@@ -16,6 +17,7 @@ mod trial;
 
 pub use backend::{Backend, BackendError, Condition, Listed, Object, Page, Version};
 pub use bucket::{Bucket, Created, StoreError, Swapped};
+pub use doubts::DOUBTS;
 pub use hedge::Hedge;
 pub use kind::StoreKind;
 pub use memory::{MemoryBackend, listed_in};

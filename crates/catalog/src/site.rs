@@ -189,6 +189,16 @@ impl Reach {
         }
     }
 
+    /// The same for a generation of one of its streams.
+    pub fn take_in_generation(&mut self, catalog: &Catalog, (stream, number): (StreamId, u64)) {
+        let is_near =
+            catalog.stream(stream).is_some_and(|it| number < it.current().number + FARTHEST_LOST_ID);
+        if is_near && self.generation_of(stream) < number {
+            self.generations.retain(|it| it.0 != stream);
+            self.generations.push((stream, number));
+        }
+    }
+
     /// What this and `newer` reach, for a standby that has come as far as `shown`.
     #[must_use]
     pub fn with(&self, shown: Option<&Catalog>, newer: &Catalog) -> Self {

@@ -9,7 +9,7 @@ mod stream_ends;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use windlass_base::{ColumnId, DatabaseId, Env, Sequence, TableId};
+use windlass_base::{ColumnId, DatabaseId, Env, Sequence, StreamPosition, TableId};
 use windlass_blob::{Bucket, Created, StoreError};
 use windlass_catalog::{Author, Reach};
 use windlass_files::layout::{WAL_ROOT, manifest_key, parse_wal_key};
@@ -81,8 +81,9 @@ pub(super) async fn give_up(
     if accept_loss {
         check_end(census, end).await?;
         remains.delete(census).await?;
-        stream_ends::fit(census, &Vec::from_iter(census.catalog.streams().map(|it| &**it))).await?;
-        fill(census, last, &remains.reach(&census.catalog)).await?;
+        let ends =
+            stream_ends::fit(census, &Vec::from_iter(census.catalog.streams().map(|it| &**it))).await?;
+        fill(census, last, &remains.reach(&census.catalog), &ends).await?;
     }
     tell(&first, None, &outcome(vec![UNDONE.into()]));
     Ok(())
@@ -311,11 +312,16 @@ async fn empty(census: &Census, id: SlotId, index: SlotIndex) -> Result<(), Stor
     census.bucket.put(&id.key(), head.encode(census.catalog.cluster(), std::iter::empty())).await
 }
 
-/// Adds entries up to `last`, which only pass over the IDs within `reach`.
-async fn fill(census: &Census, last: Sequence, reach: &Reach) -> Result<(), StoreError> {
+/// Adds entries up to `last`, which only pass over the IDs and generations within `reach`.
+async fn fill(
+    census: &Census,
+    last: Sequence,
+    reach: &Reach,
+    ends: &[StreamPosition],
+) -> Result<(), StoreError> {
     let author =
         Author { nonce: census.env.random(), wall_time: census.env.wall_nanos(), ..Author::default() };
-    for entry in census.catalog.passing_over(reach, last, author).1 {
+    for entry in census.catalog.passing_over(reach, ends, last, author).1 {
         let key = entry_key(entry.sequence);
         if let Created::Lost(_) = census.bucket.create(&key, entry.object).await? {
             return Err(overtaken(&key));

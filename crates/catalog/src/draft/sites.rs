@@ -2,7 +2,7 @@
 
 mod reprieves;
 
-use windlass_base::Sequence;
+use windlass_base::{Sequence, StreamPosition};
 
 use super::pins::relies_on_a_flush;
 use super::{Draft, Loaded, Step, Stop, Verdict};
@@ -183,7 +183,14 @@ impl Catalog {
 
     /// The entries that follow a promotion or a loss so that the log has the entry `last`, and gives out no ID within `reach`. They depend
     /// on nothing else, so each leader puts the same bytes. Also returns the catalog after them.
-    pub fn passing_over(&self, reach: &Reach, last: Sequence, author: Author) -> (Self, Vec<Entry>) {
+    /// `ends` has those of the streams whose open generations may have slots.
+    pub fn passing_over(
+        &self,
+        reach: &Reach,
+        ends: &[StreamPosition],
+        last: Sequence,
+        author: Author,
+    ) -> (Self, Vec<Entry>) {
         let author = Author { nonce: author.nonce, wall_time: author.wall_time, ..Author::default() };
         let (mut catalog, mut entries) = (self.clone(), Vec::new());
         while catalog.sequence < last || reach.passes(&catalog) {
@@ -191,11 +198,11 @@ impl Catalog {
             let mut draft = Draft::new(&catalog, Limits::default(), &mut loaded);
             if reach.passes(&catalog) {
                 for stream in catalog.streams() {
-                    draft.end_generations(
-                        stream,
-                        reach.generation_of(stream.id),
-                        stream.current().first_slot,
-                    );
+                    let end = ends
+                        .iter()
+                        .find(|it| it.stream == stream.id)
+                        .map_or(stream.current().first_slot, |it| it.slot);
+                    draft.end_generations(stream, reach.generation_of(stream.id), end);
                 }
                 draft.skip_ids(reach);
             }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use windlass_base::{DatabaseId, Sequence, ShardId, StreamId};
-use windlass_blob::LANDMARKS;
+use windlass_blob::{LANDMARKS, Swapped};
 use windlass_catalog::records::SKIP_IDS;
 use windlass_catalog::{Catalog, Reach, Region, Shard};
 use windlass_cuts::keys::{self, Kept};
@@ -20,6 +20,9 @@ use windlass_stream::slot::landmark;
 
 use crate::census::Census;
 use crate::give_up;
+
+/// In place of a manifest.
+const TO_BE_REBUILT: &str = "to be rebuilt";
 
 /// What the bucket has of the time of the lost entries.
 pub(super) struct Remains {
@@ -61,10 +64,7 @@ impl Remains {
         };
         for folder in [LANDMARKS, WAL_ROOT] {
             let keys = census.bucket.list(folder, None).await?.into_iter().map(|it| it.key);
-            found.unborn.extend(keys.filter(|key| {
-                let of_slot = SlotId::parse(key).map(|id| (id.stream, id.generation));
-                of_slot.or(landmark::parse(key)).is_some_and(is_lost_generation)
-            }));
+            found.unborn.extend(keys.filter(|key| generation_of(key).is_some_and(is_lost_generation)));
         }
         for key in tiers.list(SHARD_ROOT).await?.into_iter().map(|it| it.key) {
             let Some(database) = database_of(&key) else { continue };
@@ -116,11 +116,13 @@ impl Remains {
         give_up::put_manifest(census, database, base, manifest).await
     }
 
-    /// The IDs to pass over, since a delete may land long after it was sent.
+    /// The IDs and generations to pass over, since a delete may land long after it was sent.
     pub fn reach(&self, catalog: &Catalog) -> Reach {
         let mut reach = Reach::default();
         for key in self.unborn.iter().filter(|_| catalog.level() >= SKIP_IDS.level()) {
-            reach.take_in(catalog, (database_of(key), shard_of(key), SlotId::parse(key).map(|it| it.stream)));
+            let generation = generation_of(key);
+            reach.take_in(catalog, (database_of(key), shard_of(key), generation.map(|it| it.0)));
+            generation.into_iter().for_each(|it| reach.take_in_generation(catalog, it));
         }
         reach
     }
@@ -131,6 +133,11 @@ impl Remains {
         }
         Ok(())
     }
+}
+
+/// That of a slot or a landmark.
+fn generation_of(key: &str) -> Option<(StreamId, u64)> {
+    SlotId::parse(key).map(|id| (id.stream, id.generation)).or(landmark::parse(key))
 }
 
 fn stream_of_folder(key: &str) -> Option<StreamId> {
@@ -172,7 +179,7 @@ async fn inherit(
     Ok(inheritance.finish().filter(|it| it.range.is_some() || heirs.is_empty()))
 }
 
-/// Gives a shard its heirs' segments and no manifest, which a repair then makes anew from those.
+/// Gives a shard its heirs' segments and no sound manifest, which a repair then makes anew from those.
 async fn leave_to_a_rebuild(census: &Census, shard: &Shard, heirs: &BTreeSet<ShardId>) -> Result<(), Error> {
     for &heir in heirs {
         for listed in census.stored_by(shard.database, heir).await? {
@@ -184,5 +191,13 @@ async fn leave_to_a_rebuild(census: &Census, shard: &Shard, heirs: &BTreeSet<Sha
             }
         }
     }
-    Ok(census.bucket.delete(&manifest_key(shard.database, shard.id)).await?)
+    // A delete could land after the new one.
+    let key = manifest_key(shard.database, shard.id);
+    match census.bucket.get(&key).await? {
+        Some(old) => match census.bucket.swap(&key, &old.version, TO_BE_REBUILT.into()).await? {
+            Swapped::Won(_) => Ok(()),
+            Swapped::Lost(_) => Err(super::overtaken(&key).into()),
+        },
+        None => Ok(()),
+    }
 }

@@ -23,8 +23,8 @@ pub(super) async fn endless(census: &Census) -> Result<Vec<&Stream>, Error> {
 }
 
 /// Has `streams` go on after the last slots that were ever used. A shard that has flushed a stream to which the catalog does
-/// not send it goes on from the end of its own, in which it had flushed all its rows before.
-pub(super) async fn fit(census: &Census, streams: &[&Stream]) -> Result<(), Error> {
+/// not send it goes on from the end of its own, in which it had flushed all its rows before. Returns their ends.
+pub(super) async fn fit(census: &Census, streams: &[&Stream]) -> Result<Vec<StreamPosition>, Error> {
     let (catalog, mut ends, mut closings) = (&census.catalog, BTreeMap::new(), Vec::new());
     for stream in streams {
         let noted = noted_places(catalog).filter(|it| it.stream == stream.id).map(|it| it.slot);
@@ -42,7 +42,8 @@ pub(super) async fn fit(census: &Census, streams: &[&Stream]) -> Result<(), Erro
         ends.insert(stream.id, StreamPosition { stream: stream.id, slot: end });
     }
     return_to_routes(census, &ends).await?;
-    Ok(census.bucket.delete_all(&closings).await?)
+    census.bucket.delete_all(&closings).await?;
+    Ok(ends.into_values().collect())
 }
 
 async fn return_to_routes(census: &Census, ends: &BTreeMap<StreamId, StreamPosition>) -> Result<(), Error> {

@@ -82,10 +82,18 @@ impl Mirror {
         keep_keys_of_packs(bucket, &doomed).await?;
         for keys in doomed.chunks(1000) {
             self.update_as_leader(|_| {}).await?;
-            bucket.segments().delete_all(keys).await?;
+            self.delete_spent(keys).await?;
         }
         copied.clear();
         self.update_as_leader(|it| it.stage = Stage::Following).await
+    }
+
+    /// The past cannot stay, since no erasure would reach it. A switch brings some of its keys back, and so waits for these.
+    pub(super) async fn delete_spent(&self, spent: &[String]) -> Result<()> {
+        let (past, others): (Vec<_>, Vec<_>) =
+            spent.iter().cloned().partition(|it| it.starts_with(keys::ROOT));
+        self.site.bucket.segments().delete_all(&others).await?;
+        Ok(self.site.bucket.delete_for_reuse(&self.env, &past).await?)
     }
 
     /// By its last entry, unless that is in a pack.

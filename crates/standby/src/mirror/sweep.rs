@@ -106,7 +106,7 @@ impl Mirror {
             if self.standing(|it| it.order.is_some() || it.stage != crate::head::Stage::Following) {
                 return Ok(());
             }
-            bucket.segments().delete_all(&keys).await?;
+            self.delete_spent(&keys).await?;
         }
         if bytes >= WORTH_FREEING {
             self.close_reserve();

@@ -120,7 +120,11 @@ impl Mirror {
         if self.has_lapsed(Order::Switch { nonce }).await? {
             return Ok(());
         }
-        if let Err(error) = self.reread_for_switch(progress).await {
+        let checks = async {
+            self.site.bucket.check_deletes_have_ended(&self.env).await?;
+            self.reread_for_switch(progress).await
+        };
+        if let Err(error) = checks.await {
             return self.call_off(Order::Switch { nonce }, &error.to_string()).await;
         }
         self.bring_reels_ahead(progress).await;
@@ -207,7 +211,7 @@ impl Mirror {
         self.update_as_leader(|_| {}).await?;
         let last = later.iter().filter_map(|it| sequence_of_entry(&it.key)).max().unwrap_or_default();
         let (catalog, sequel) =
-            catalog.passing_over(&self.standing(|it| it.reach.clone()), last, first.author);
+            catalog.passing_over(&self.standing(|it| it.reach.clone()), &[], last, first.author);
         let rows = &shown.held.cut.rows;
         let is_beyond = |it: SlotId| {
             it.slot >= rows.end_of(it.stream) && catalog.has_left_behind(it.stream, it.generation, it.slot)
