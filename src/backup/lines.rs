@@ -1,6 +1,5 @@
 //! Rows of a table, as the line protocol that saves exactly them.
 
-use std::collections::HashMap;
 use std::io::Write;
 
 use arrow::array::{Array, AsArray, RecordBatch};
@@ -46,7 +45,7 @@ pub fn declaring(table: &TableSchema, columns: &[Column], field: &Column) -> Spe
 /// A column with its name as a line has it.
 type Named<'a> = (Vec<u8>, ColumnKind, &'a dyn Array);
 
-/// A batch of `SELECT *` from a table.
+/// A batch with the time, the tags and some fields of a table.
 pub struct Rows<'a> {
     table: Vec<u8>,
     tags: Vec<Named<'a>>,
@@ -56,12 +55,11 @@ pub struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     pub fn new(table: &TableSchema, batch: &'a RecordBatch) -> Spelt<Self> {
-        let by_name: HashMap<_, _> =
-            batch.schema_ref().fields().iter().map(|it| it.name().as_str()).zip(batch.columns()).collect();
-        let columns = table.columns().filter_map(|column| {
-            let values = by_name.get(column.name).filter(|values| values.null_count() < values.len())?;
-            Some(spelt(spell::name, column.name).map(|name| (name, column.kind, (*values).as_ref())))
-        });
+        let columns =
+            batch.schema_ref().fields().iter().zip(batch.columns()).filter_map(|(field, values)| {
+                let column = table.column(field.name()).filter(|_| values.null_count() < values.len())?;
+                Some(spelt(spell::name, column.name).map(|name| (name, column.kind, values.as_ref())))
+            });
         let columns: Vec<_> = columns.collect::<Spelt<_>>()?;
         let (tags, fields) = columns.into_iter().partition(|(_, kind, _)| *kind == ColumnKind::Tag);
         let times = batch["time"].as_primitive::<TimestampNanosecondType>().values();

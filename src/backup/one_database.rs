@@ -1,13 +1,14 @@
 //! Writing one database that a node serves from a backup to a running cluster.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -15,7 +16,7 @@ use tokio::sync::mpsc;
 use windlass_base::{ColumnKind, TableId};
 use windlass_catalog::{Column, Database, Note, Rollup, RollupTerms, TableSchema};
 use windlass_node::Session;
-use windlass_sql::{Engine, Request};
+use windlass_sql::{Engine, MAX_SQL_BYTES, Request};
 use windlass_statements::quoted;
 
 use super::lines::{self, Rows};
@@ -31,6 +32,9 @@ const PAUSE: Duration = Duration::from_millis(200);
 const DECLARED_BYTES: usize = 900 << 10;
 /// One write adds this many of the rest.
 const COLUMNS_PER_WRITE: usize = 5000;
+
+/// A query makes a cell for each row and column, and a wide table's rows may have few of its fields each.
+const FIELDS_PER_QUERY: usize = 250;
 
 pub const CONFIGURE: &str = "/api/v3/configure";
 
@@ -204,8 +208,9 @@ impl Copy<'_> {
     }
 
     async fn read(&self, table: &TableSchema, steps: &mpsc::Sender<Result<Step>>) -> Result<()> {
-        let request = self.request(format!("SELECT * FROM {}", quoted(&table.name)));
-        let mut batches = self.engine.query(&self.session.reader, request).await?.batches;
+        let answers = stream::iter(queries_of(table))
+            .then(|sql| self.engine.query(&self.session.reader, self.request(sql)));
+        let mut batches = pin!(answers.map_ok(|it| it.batches).try_flatten());
         let (mut text, mut first_line, mut count) = (Vec::new(), 0, 0);
         let mut send = async |text: &mut Vec<u8>, count: &mut u64| {
             let (text, lines) = (std::mem::take(text).into(), std::mem::take(count));
@@ -240,6 +245,24 @@ impl Copy<'_> {
         }
         if count > 0 { send(&mut text, &mut count).await } else { Ok(()) }
     }
+}
+
+/// Together they give each point of a table once.
+fn queries_of(table: &TableSchema) -> Vec<String> {
+    let (tags, fields): (Vec<_>, Vec<_>) = table.columns().partition(|it| it.kind == ColumnKind::Tag);
+    let listed =
+        |columns: &[Column], joint| Vec::from_iter(columns.iter().map(|it| quoted(it.name))).join(joint);
+    let (from, whole) = (quoted(&table.name), vec![format!("SELECT * FROM {}", quoted(&table.name))]);
+    let of_some = |fields: &[Column]| {
+        let (shown, any) = (listed(&[&tags, fields].concat(), ", "), listed(fields, " IS NOT NULL OR "));
+        Some(format!("SELECT time, {shown} FROM {from} WHERE {any} IS NOT NULL"))
+            .filter(|it| it.len() <= MAX_SQL_BYTES)
+    };
+    // Each would repeat all the tags.
+    if fields.len() <= FIELDS_PER_QUERY || tags.len() > FIELDS_PER_QUERY {
+        return whole;
+    }
+    fields.chunks(FIELDS_PER_QUERY).map(of_some).collect::<Option<_>>().unwrap_or(whole)
 }
 
 /// Starting again is harmless, since a row that is written twice is saved once.
