@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use windlass_base::Sequence;
 use windlass_catalog::records::SEAM;
-use windlass_catalog::{Catalog, Database, PastChange};
+use windlass_catalog::{Catalog, Database, PastChange, RowDelete};
 use windlass_cuts::ReelId;
 use windlass_cuts::keys::{self, Kept};
 use windlass_files::Error;
@@ -88,8 +88,16 @@ pub(crate) async fn may_undelete_before(
             database.tables_with_rules().filter(|it| is_offered(it.1.invalidated)).map(|it| it.0),
         ) {
             let schema = keeper.log.table_by_id(database.id, table).await?;
+            // Taking one back brings nothing once it has been repeated for good.
+            let is_repeated = |it: &RowDelete| {
+                let mut later = database
+                    .finals()
+                    .filter(|last| last.table == table && it.sequence < last.delete.sequence);
+                later.any(|last| last.delete.rows.covers(&it.rows))
+            };
             if schema.is_some_and(|it| {
-                it.undoable_deletes().any(|it| is_offered(it.sequence) && it.sequence < end)
+                it.undoable_deletes()
+                    .any(|it| is_offered(it.sequence) && it.sequence < end && !is_repeated(&it))
             }) {
                 return Ok(true);
             }
