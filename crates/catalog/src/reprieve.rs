@@ -56,8 +56,15 @@ impl Reprieve {
                 Expired { before: delete.rows.last.saturating_add(1), exempt: Vec::new(), newer: table };
             return [rows.changes(database, table, now), vec![own]].concat();
         }
-        let offer = Change::Attach(tombstone(&undoable_note(Scope::Table(id, table), &delete)));
-        vec![Final { table, delete }.note(id), offer, catalog.call_for_scrub(id), own]
+        [catalog.make_final(id, table, delete), vec![own]].concat()
+    }
+}
+
+impl Catalog {
+    /// The changes by which a deletion that could be taken back no longer can.
+    pub fn make_final(&self, database: DatabaseId, table: TableId, delete: RowDelete) -> Vec<Change> {
+        let offer = Change::Attach(tombstone(&undoable_note(Scope::Table(database, table), &delete)));
+        vec![Final { table, delete }.note(database), offer, self.call_for_scrub(database)]
     }
 }
 

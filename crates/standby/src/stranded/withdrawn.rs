@@ -57,13 +57,31 @@ pub async fn due(
         withdrawals = catalog_at(log, &fork).await?.as_taken(&withdrawals);
     }
     let own = Course::read(log, &fork, &catalog).await?.withdrawals.all;
-    let mut all = Vec::<Due>::new();
+    let (mut all, lapsing) =
+        (Vec::<Due>::new(), if owed == Owed::Reprieved { lapsing(log, &catalog).await? } else { Vec::new() });
     let is_made = |it: &Withdrawal| it.is_reprieved(&catalog) || own.iter().any(|own| own.covers(it));
     for it in catalog.outstanding(withdrawals.iter().filter(|it| owed == Owed::Reprieved || !is_made(it))) {
         let schema = schema_of(log, it.scope).await?;
         let has_column = |id| schema.as_ref().is_some_and(|it| it.column_by_id(id).is_some());
         let mut intents = match (owed, &it.what, it.scope.database().and_then(|id| catalog.database(id))) {
-            (Owed::Reprieved, ..) => it.ends_of_reprieve(&catalog, now),
+            (Owed::Reprieved, ..) => {
+                let is_its = |(table, delete): &&(Arc<TableSchema>, RowDelete)| match &it.what {
+                    Withdrawn::Rows(rows) => {
+                        it.scope == Scope::Table(table.database, table.id) && rows.covers(&delete.rows)
+                    }
+                    Withdrawn::Expired(rows) => {
+                        it.scope.database() == Some(table.database)
+                            && rows.covers(it.scope, table.id)
+                            && rows.rows() == delete.rows
+                    }
+                    _ => false,
+                };
+                let ends = lapsing
+                    .iter()
+                    .filter(is_its)
+                    .map(|(table, delete)| catalog.make_final(table.database, table.id, delete.clone()));
+                ends.chain(it.ends_of_reprieve(&catalog, now)).collect()
+            }
             (_, Withdrawn::Expired(rows), Some(found)) => {
                 let is_left = |&table: &TableId| {
                     let deletion = Withdrawal {
@@ -113,12 +131,19 @@ pub async fn reprieved(log: &Log) -> Result<Vec<String>> {
     for (scope, what) in catalog.reprieved() {
         all.push(named(&catalog, (scope, &what), schema_of(log, scope).await?.as_deref()).to_string());
     }
-    all.extend(lapsing(log, &catalog).await?);
+    for (schema, delete) in lapsing(log, &catalog).await? {
+        let due = named(
+            &catalog,
+            (Scope::Table(schema.database, schema.id), &Withdrawn::Rows(delete.rows)),
+            Some(&schema),
+        );
+        all.push(format!("{due} (this becomes final when the undo window has passed)"));
+    }
     Ok(all)
 }
 
 /// The deletions that the last promotion has made below the level of `REPRIEVE`, while they can be taken back.
-async fn lapsing(log: &Log, catalog: &Catalog) -> Result<Vec<String>> {
+async fn lapsing(log: &Log, catalog: &Catalog) -> Result<Vec<(Arc<TableSchema>, RowDelete)>> {
     let entry = catalog.promotions().filter(|it| it.from.is_none()).map(|it| it.after.next()).max();
     let Some(entry) = entry.filter(|&it| catalog.horizon().is_none_or(|cut| cut.sequence <= it)) else {
         return Ok(Vec::new());
@@ -133,8 +158,7 @@ async fn lapsing(log: &Log, catalog: &Catalog) -> Result<Vec<String>> {
                 .database(schema.database)
                 .is_some_and(|it| it.reprieves().all(|it| it.delete != delete))
         {
-            let due = named(catalog, (record.scope, &Withdrawn::Rows(delete.rows)), Some(&schema));
-            all.push(format!("{due} (this becomes final when the undo window has passed)"));
+            all.push((schema, delete));
         }
     }
     Ok(all)
