@@ -3,6 +3,8 @@
 pub(crate) mod resort;
 
 use std::sync::Arc;
+use std::time::Duration;
+
 use windlass_files::Error;
 use windlass_segment::{
     Effort, Engine, Keep, Plan, RESORTED_AT_ONCE, RangeReader, SegmentError, SegmentFormat, Summary,
@@ -20,6 +22,8 @@ use windlass_manifest::{Edit, Part, Rank};
 
 /// A merge would leave a segment of more than this in its format.
 const RENEWED_BYTES: u64 = 8 * RESORTED_AT_ONCE;
+/// No segment is as short.
+const PLACEHOLDER: &[u8] = b"-";
 
 /// The second format is never rewritten for its age alone.
 pub(crate) fn is_outdated(segment: &StoredSegment) -> bool {
@@ -184,7 +188,7 @@ async fn run(
     let (read, inputs, rank) =
         (cost(&segments, &plan), inputs(&segments, &plan), rank_at(&segments, plan.anchor));
     drop(segments);
-    let merged = merge(owner, tenure, &inputs, rank).await;
+    let merged = merge(owner, tenure, &inputs, rank, 0).await;
     drop(turn);
     match merged {
         Ok(outputs) => replace(owner, tenure, &plan, inputs, outputs).await,
@@ -194,15 +198,17 @@ async fn run(
     Ok(Some(read))
 }
 
+/// So many bytes of its outputs may go into a full store's `reserve`.
 pub(crate) async fn merge(
     owner: &Owner,
     tenure: &Tenure,
     inputs: &[Arc<StoredSegment>],
     rank: Rank,
+    reserve: u64,
 ) -> Result<Vec<Part>, Error> {
     let _memory = owner.upkeep.budget.turns.reserve(inputs, format(&owner.log.current())).await;
     let (engine, keep) = tenure.rewriter(owner);
-    merge_by(owner, tenure, (&engine, keep), inputs, rank).await
+    merge_by(owner, tenure, (&engine, keep), inputs, rank, reserve).await
 }
 
 /// The caller has reserved the memory.
@@ -212,6 +218,7 @@ pub(crate) async fn merge_by(
     (engine, keep): (&Engine, Keep),
     inputs: &[Arc<StoredSegment>],
     rank: Rank,
+    mut reserve: u64,
 ) -> Result<Vec<Part>, Error> {
     let mut compaction = engine.compact(inputs.iter().map(StoredSegment::for_engine).collect(), keep);
     let mut outputs = Vec::new();
@@ -219,6 +226,15 @@ pub(crate) async fn merge_by(
         match compaction.next().await {
             Ok(Some(built)) => {
                 owner.metrics.compacted_bytes.inc_by(built.summary.bytes);
+                if let Some(left) = reserve.checked_sub(built.summary.bytes) {
+                    reserve = left;
+                    hold_key(
+                        owner,
+                        tenure,
+                        Part::new(tenure.shard.id, tenure.shard.epoch, rank, built.summary.clone()),
+                    )
+                    .await;
+                }
                 match tenure.store_if_room(owner, built, rank).await {
                     Ok(part) => outputs.push(part),
                     Err(error) => break error,
@@ -239,6 +255,16 @@ pub(crate) async fn merge_by(
     };
     sweep::discard(owner, tenure.shard.database, &outputs);
     Err(error)
+}
+
+/// The bundled store gives its reserve to a put that replaces a tiny object. No manifest lists that, so it is a stray if it stays.
+async fn hold_key(owner: &Owner, tenure: &Tenure, part: Part) {
+    // It would hide a segment in the segment store.
+    if !owner.bucket.segments().has_store() {
+        let (hasty, key) =
+            (owner.bucket.with_patience(Duration::ZERO), part.file().key(tenure.shard.database));
+        _ = hasty.create(&key, PLACEHOLDER.into()).await;
+    }
 }
 
 /// Lists `outputs` in place of a plan's `inputs`, which are then deleted.

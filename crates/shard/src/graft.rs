@@ -82,7 +82,7 @@ impl Stock for Owned<'_> {
         inputs: &[Arc<StoredSegment>],
         rank: Rank,
     ) -> Result<Vec<Part>, Error> {
-        compact::merge_by(self.owner, self.tenure, writer, inputs, rank).await
+        compact::merge_by(self.owner, self.tenure, writer, inputs, rank, 0).await
     }
 
     async fn discard(&self, parts: Vec<Part>) {

@@ -53,6 +53,8 @@ pub(crate) struct Progress {
     has_opened: bool,
     /// Once the store has had no room for a rewrite, the run does only what needs none. That may make the room.
     refusal: Option<StoreError>,
+    /// Where earlier runs have found no room. They come last, since others may leave less.
+    refused: HashSet<Name>,
 }
 
 impl Progress {
@@ -71,8 +73,9 @@ impl Progress {
     /// Changes the manifest once at most, and returns whether the run goes on. A segment that is missing or damaged is left
     /// for the next run, and is the error once the others are done.
     pub async fn step(&mut self, owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bool, Error> {
-        let (Self { cleared, seen, has_opened, refusal }, segments) = (self, tenure.segments());
-        let run = first_wasteful_run(owner, tenure, &segments, seen, cleared, refusal.is_none()).await?;
+        let (Self { cleared, seen, has_opened, refusal, refused }, segments) = (self, tenure.segments());
+        let may_rewrite = |name: &Name| refusal.is_none() && !refused.contains(name);
+        let run = first_wasteful_run(owner, tenure, &segments, seen, cleared, may_rewrite).await?;
         // Otherwise a delete of one device would have the manifest list all of the history.
         let done = segments.iter().take_while(|segment| seen.contains(&segment.part.name())).count();
         if *has_opened && let Some(bound) = volume::bind(owner, tenure, done).await? {
@@ -80,6 +83,9 @@ impl Progress {
             return Ok(true);
         }
         let Some((fate, plan)) = run else {
+            if refusal.is_none() && !std::mem::take(refused).is_empty() {
+                return Ok(true);
+            }
             let passed_over = segments.iter().filter(|segment| !seen.contains(&segment.part.name()));
             let damage = passed_over.filter_map(|segment| segment.damage()).next();
             return refusal.take().map(Error::from).or(damage.map(Error::from)).map_or(Ok(false), Err);
@@ -95,10 +101,16 @@ impl Progress {
         let mut outputs = Vec::new();
         if fate == Fate::Rewrite {
             let _turn = owner.upkeep.budget.turns.wait().await;
-            outputs = match compact::merge(owner, tenure, &inputs, rank).await {
+            let mut merged = compact::merge(owner, tenure, &inputs, rank, 0).await;
+            if matches!(&merged, Err(Error::Store(error)) if error.is_full()) {
+                let bytes: u64 = inputs.iter().map(|it| it.part.summary.bytes).sum();
+                merged = compact::merge(owner, tenure, &inputs, rank, bytes - bytes / WASTE_SHARE).await;
+            }
+            outputs = match merged {
                 Err(Error::Damage(_)) => return Ok(true),
                 Err(Error::Store(error)) if error.is_full() => {
                     *refusal = Some(error);
+                    refused.extend(inputs.iter().map(|it| it.part.name()));
                     return Ok(true);
                 }
                 merged => merged?,
@@ -117,7 +129,7 @@ async fn first_wasteful_run(
     segments: &[Arc<StoredSegment>],
     seen: &mut HashSet<Name>,
     cleared: &mut Cleared,
-    may_rewrite: bool,
+    may_rewrite: impl Fn(&Name) -> bool,
 ) -> Result<Option<(Fate, Plan)>, Error> {
     let set_of = |index: usize| segments[index].part.summary.id.set;
     let mut run: Option<(Fate, Plan)> = None;
@@ -133,7 +145,7 @@ async fn first_wasteful_run(
         }
         match &mut run {
             None if fate == Fate::Keep => drop(seen.insert(file)),
-            None if fate == Fate::Unknown || fate == Fate::Rewrite && !may_rewrite => {}
+            None if fate == Fate::Unknown || fate == Fate::Rewrite && !may_rewrite(&file) => {}
             None if fate == Fate::Open => {
                 return Ok(Some((fate, Plan { inputs: vec![index], anchor: index })));
             }

@@ -20,11 +20,16 @@ impl Group {
         self.reach_level_of(command);
         self.look_before_taking(len);
         // A client rewrites its lists of objects, which takes no room in the end, before it deletes any.
+        let size_of = |key| self.storage.applied.lock().state.object(key).map(|it| it.meta.size);
         let makes_way = || match command.unrouted().1 {
             Command::Put { key, parts, .. } if parts.is_empty() && len <= SMALL_BYTES => {
                 len <= TINY_BYTES
                     || self.peers.vital.iter().any(|prefix| key.starts_with(prefix))
-                    || self.storage.applied.lock().state.object(key).is_some()
+                    || size_of(key).is_some()
+            }
+            // It holds a key for what is left of a larger object.
+            Command::Put { key, parts, .. } if parts.is_empty() => {
+                size_of(key).is_some_and(|it| it <= TINY_BYTES as u64) && self.all_stay_above_half(len)
             }
             _ => false,
         };
@@ -36,6 +41,14 @@ impl Group {
             self.peers.note_small_put(len);
         }
         is_taken
+    }
+
+    /// Whether the replicas that are up would take this body with half of `--min-free` to spare. They tell of their room late, so
+    /// it must be small beside that.
+    fn all_stay_above_half(&self, bytes: usize) -> bool {
+        let has_room = |free, min_free| bytes as u64 <= min_free / 8 && free >= min_free / 2 + bytes as u64;
+        let is_fit = |&slot: &_| self.peers.profile(slot).is_some_and(|it| has_room(it.free, it.min_free));
+        self.replicas().iter().filter(|&&slot| self.peers.health(slot).is_some()).all(is_fit)
     }
 
     /// As a follower, whether to append these entries. One that declines falls behind, and is then sent
