@@ -72,7 +72,8 @@ pub use oversight::{Ask, Report, RunningQuery};
 pub use overtaken::{check_new_fields, met_new_field, without_new_tags};
 pub use params::{Param, ParamType, Params};
 pub use parse::{
-    Dialect, MAX_SQL_BYTES, array_items, fold_case, is_change, quoted_name, refuse_any, start_of_password,
+    Dialect, MAX_SQL_BYTES, array_items, fold_case, is_change, newer_feature_of, quoted_name, refuse_any,
+    start_of_password,
 };
 pub use pass::{Pass, count_schema};
 pub use probe::{Probed, probed};

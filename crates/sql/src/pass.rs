@@ -13,7 +13,7 @@ use windlass_quota::Pool;
 
 use crate::answer::Batches;
 use crate::home::Home;
-use crate::parse::{Parsed, Tokens, rewrite};
+use crate::parse::{Parsed, Tokens, newer_feature_of, rewrite};
 use crate::route::Query;
 use crate::session::Session;
 use crate::{Answer, Error, Job, Permit, Request, Result, Route, Spool, View, general};
@@ -118,6 +118,9 @@ impl Pass {
         name: &str,
         view: StoredView,
     ) -> Result<StoredView> {
+        if let Some((feature, level)) = newer_feature_of(&view.query) {
+            self.view().catalog().require(feature, level).map_err(|gate| Error::Invalid(gate.to_string()))?;
+        }
         let (home, now) = (Home::named(&self.0, &database.name)?, self.view().catalog().sequence());
         let stored = (now, Box::pin(general::tied(&home, name, view, &self.0)).await?);
         general::plan_view(&home, name, &stored, &self.0).await.map(|_| stored.1)

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
+use windlass_base::Level;
 use windlass_base::metrics::Metrics;
-use windlass_catalog::{Catalog, DescentStep, Left};
+use windlass_catalog::{Catalog, DescentStep, Left, Scope};
 use windlass_cluster::Membership;
 use windlass_door::{commit, patiently};
 use windlass_node::Session;
+use windlass_sql::newer_feature_of;
 
 use super::upgrade::{level_meant, some_of};
 use crate::api::{LeftView, LoweringView};
@@ -32,7 +34,10 @@ pub(super) async fn lower(session: &Session, catalog: &Catalog, order: Order) ->
     Membership::check_way_back(&to, level).map_err(ApiError::conflict)?;
     let catalog = match level < catalog.committed_level() && level != catalog.level() {
         true if begin == Some(false) => return Err(ApiError::conflict("the lowering has been abandoned")),
-        true => Catalog::clone(&*commit(session, DescentStep::Begin { to: level }).await?),
+        true => {
+            check_views(catalog, level)?;
+            Catalog::clone(&*commit(session, DescentStep::Begin { to: level }).await?)
+        }
         false => catalog.clone(),
     };
     let stored = async {
@@ -44,6 +49,23 @@ pub(super) async fn lower(session: &Session, catalog: &Catalog, order: Order) ->
     let late =
         "the level is lowered, but the catalog's base is still being stored: ask again before you go back";
     timeout(BASE_PATIENCE, stored).await.unwrap_or_else(|_| Err(ApiError::unknown_outcome(late)))
+}
+
+/// The catalog does not know what their SQL needs. Those of a dropped database can come back.
+fn check_views(catalog: &Catalog, to: Level) -> ApiResult<()> {
+    for database in catalog.databases() {
+        for name in database.view_names() {
+            let needs = database.view(name).and_then(|(_, view)| newer_feature_of(&view.query));
+            if let Some((feature, _)) = needs.filter(|it| to < it.1) {
+                let database =
+                    catalog.hidden(Scope::Database(database.id)).map_or(&database.name, |it| &it.name);
+                return Err(ApiError::invalid(format!(
+                    "the level cannot fall to {to}: that release lacks {feature}, so replace or drop the view '{name}' of '{database}'"
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn abandon(catalog: &Catalog) -> ApiResult<DescentStep> {
