@@ -12,8 +12,8 @@ use windlass_base::Env;
 use windlass_blob::pairing::{self, Pairer};
 use windlass_blob::s3::{CATALOG, Unreadable};
 use windlass_blob::{
-    Bucket, Created, Listed, MOVED_IN_KEY, RESTORE_MARKER, RESTORED_KEY, StoreError, Swapped, Version,
-    is_being_restored, note_inherited,
+    Bucket, Created, LANDMARKS, Listed, MOVED_IN_KEY, RESTORE_MARKER, RESTORED_KEY, StoreError, Swapped,
+    Version, is_being_restored, note_inherited,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -59,6 +59,7 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
         return Ok(Copied { unchanged: backup.index.0.len(), ..Copied::default() });
     }
     let name = named.map_or_else(|| format!("{NAME}{:016x}", Env::system().random()), |(key, _)| key.clone());
+    let is_of_another = named.is_some_and(|(_, last)| *last != Some(own));
     let prepared_from = marker.as_ref().and_then(|it| it.get(PREPARED));
     let (unfinished, state) = (backup.files.read(PARTIAL_INDEX).await?, moving::state(&backup.files).await?);
     let marks = [unfinished.as_deref(), state.as_deref()].into_iter().flatten();
@@ -138,10 +139,14 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
         }
         _ => false,
     });
-    let stale: Vec<String> =
+    let mut stale: Vec<String> =
         present.extract_if(.., |key, _| backup.index.get(key).is_none()).map(|it| it.0).collect();
+    // A run that got as far as its last step has marked the ends of its backup.
+    if is_of_another {
+        stale.extend(bucket.list(LANDMARKS, None).await?.into_iter().map(|it| it.key));
+    }
     // What an earlier backup of the same cluster had stays garbage. The keys of a later one are used again.
-    match prepared_from.is_some() && args.at.is_none() {
+    match prepared_from.is_some() && args.at.is_none() && !stale.iter().any(|it| it.starts_with(LANDMARKS)) {
         true => bucket.segments().delete_all(&stale).await?,
         false => bucket.delete_for_reuse(&env, &stale).await?,
     }

@@ -35,9 +35,9 @@ impl Bucket {
     }
 
     async fn delete_once(&self, keys: &[String], note: String) -> Result<(), StoreError> {
-        if let Some(store) = self.segments().given_store() {
-            store.with_patience(Duration::ZERO).delete_all(keys).await?;
-        }
+        self.segments()
+            .ask(|store| async move { store.with_patience(Duration::ZERO).delete_all(keys).await })
+            .await?;
         let (once, note) = (self.with_patience(Duration::ZERO), [note]);
         if self.deletes_in_bulk() {
             return once.delete_all(&[keys, &note].concat()).await;

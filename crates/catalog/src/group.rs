@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::names::check_length;
 use crate::records::{CLAIMS, GROUP, SIGNED_BATCHES, TOKEN_V2};
-use crate::{Catalog, Change, Grant, Refusal, Terms, Token, TokenHash};
+use crate::{Catalog, Change, Grant, Refusal, Scope, Terms, Token, TokenHash};
 
 /// The most groups that a cluster may have, since every checkpoint's root carries them.
 const MAX_GROUPS: usize = 1000;

@@ -92,7 +92,10 @@ impl<'a> Segments<'a> {
     }
 
     /// Makes a request of the segment store, unless that can hold nothing.
-    async fn ask<T, F>(self, request: impl FnOnce(&'a Bucket) -> F) -> Result<Option<T>, StoreError>
+    pub(crate) async fn ask<T, F>(
+        self,
+        request: impl FnOnce(&'a Bucket) -> F,
+    ) -> Result<Option<T>, StoreError>
     where
         F: Future<Output = Result<T, StoreError>>,
     {
