@@ -3,7 +3,7 @@
 //! A new segment goes straight there. If that is slow or away, it goes to the main bucket, so that no flush, split or
 //! move waits for it. Each owner later carries across whatever its shards have in the main bucket, which is also how
 //! a cluster's old segments get there. Once that backlog reaches its bound, flushes do wait. Memory then fills, and
-//! writes get 503.
+//! writes get 503. Only a shard that [has to leave](must_leave) is flushed past the bound.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,6 +22,7 @@ use windlass_manifest::{FileId, Part};
 
 use crate::cache::StoredSegment;
 use crate::owner::Owner;
+use crate::stream::Goal;
 use crate::tenure::Tenure;
 use crate::view::Phase;
 
@@ -75,9 +76,28 @@ pub(crate) async fn put(
         return Ok(());
     }
     if segments.are_tiered() && (backlog.bytes.get() + bytes) as u64 > owner.config.segment_backlog_bytes {
-        return segments.put(key, body).await;
+        let may_pass = async {
+            while !must_leave(owner, tenure) {
+                sleep(LOOK_EVERY / 8).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = may_pass => {}
+            put = segments.put(key, body.clone()) => return put,
+        }
     }
     put_in_main_bucket(owner, bucket, tenure, key, body).await
+}
+
+/// Whether this node is being emptied, or has run out of memory for a shard that it keeps for another. A move needs the flush,
+/// and the next owner may have the segment store. Neither can happen again and again, as moves for balance can.
+fn must_leave(owner: &Owner, tenure: &Tenure) -> bool {
+    let catalog = owner.log.current();
+    catalog.member(owner.me).is_some_and(|me| {
+        let is_due_home = tenure.shard.home != me.name && tenure.haste.is_asked();
+        !catalog.is_on_duty(me) || is_due_home && !owner.has_memory_for(tenure.shard.database, Goal::Upkeep)
+    })
 }
 
 /// Puts a segment again that was lost or damaged. It may be the only copy, so the backlog's bound does not hold it up.
