@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use windlass_catalog::{Catalog, Departure};
 
 /// A node that has fallen twice within this time is a home only if there is no other.
-const REMEMBERED: Duration = Duration::from_secs(600);
+pub(crate) const REMEMBERED: Duration = Duration::from_secs(600);
 
 /// The homes that this steward has seen sidelined or evicted, by name.
 #[derive(Default)]

@@ -208,9 +208,18 @@ impl Loads {
         self.strains.get(&member).map_or(0.0, Strain::level)
     }
 
-    /// Whether its last report was no earlier than `since`, and showed it neither full nor slow.
-    pub fn has_found_at_ease(&self, member: Incarnation, since: Instant) -> bool {
-        self.strains.get(&member).is_some_and(|it| it.heard_at >= Some(since) && !it.is_troubled())
+    /// Whether it has answered the last round, and a survey no earlier than `since`.
+    pub fn has_heard(&self, member: Incarnation, since: Instant) -> bool {
+        self.strains.get(&member).is_some_and(|it| it.heard_at >= Some(since))
+    }
+
+    /// It has failed to catch up with shards that it was to get, and is passed over for a while.
+    pub fn note_lag(&mut self, member: Incarnation, now: Instant) {
+        self.strains.entry(member).or_default().lagged_at = Some(now);
+    }
+
+    pub fn lagged_at(&self, member: Incarnation) -> Option<Instant> {
+        self.strains.get(&member)?.lagged_at
     }
 
     /// How many homes the owners' load would fill.

@@ -56,7 +56,7 @@ pub(crate) enum Step {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Urgency {
-    /// An owner needs it. A move waits until its next owner is ready. A split is made even if its flush is late, though queries then wait.
+    /// An owner needs it. A move waits until its next owner is ready, and a split for its flush.
     Relief,
     /// It is given up unless the flush is prompt.
     Tidying,
@@ -144,7 +144,8 @@ impl<'a> Planner<'a> {
 
     /// Whether it has the time for a flush or a replay that nothing urges.
     fn is_at_ease(&self, member: Incarnation) -> bool {
-        !self.loads.finds(member, |it| it.is_troubled() || it.is_stalled()) && !self.starved.contains(&member)
+        !self.loads.finds(member, |it| it.is_troubled() || it.is_stalled() || it.lagged_at.is_some())
+            && !self.starved.contains(&member)
     }
 
     /// Moves from the heaviest members to the lightest, while they differ by enough to be worth it.

@@ -53,6 +53,8 @@ struct Beside {
     queue: Mutex<Queue>,
     /// A survey has led to moves.
     queued: Notify,
+    /// There has been one.
+    surveyed: Notify,
     being_cut: Mutex<HashSet<ShardId>>,
     cuts: mpsc::UnboundedSender<(Change, Urgency)>,
 }
@@ -78,8 +80,8 @@ impl Steward {
 
     async fn act(&self, succeeds_another: bool, surges: &Notify) {
         let (cuts, planned) = mpsc::unbounded();
-        let beside =
-            Beside { queue: Mutex::default(), queued: Notify::new(), being_cut: Mutex::default(), cuts };
+        let (queue, queued, surveyed, being_cut) = Default::default();
+        let beside = Beside { queue, queued, surveyed, being_cut, cuts };
         futures::join!(
             self.make_cuts(planned, &beside),
             self.beat(),
@@ -144,6 +146,7 @@ impl Steward {
                     round_due = looked_at + interval;
                 }
                 self.survey(&mut turn, is_round).await;
+                beside.surveyed.notify_one();
                 let scope = match absences_are_lasting {
                     _ if Instant::now() < loads_known => Scope::Learning,
                     true => Scope::Free,
@@ -249,7 +252,7 @@ impl Steward {
             Step::Merge(changes) => {
                 let (moves, merges): (_, Vec<_>) =
                     changes.into_iter().partition(|it| matches!(it, Change::Assign { .. }));
-                if self.flush(&catalog, &merges).await
+                if self.flush(&catalog, &merges, Urgency::Tidying).await
                     && self.commit(merges, "merging shards that have cooled").await
                 {
                     balance(moves, Urgency::Tidying);
@@ -281,7 +284,7 @@ impl Steward {
     /// Without a flush, each piece would read every slot since the last one from the store.
     async fn cut(&self, cut: Change, urgency: Urgency, beside: &Beside) {
         let (shards, cut) = (taken(&cut), vec![cut]);
-        if self.flush(&self.log.current(), &cut).await || urgency == Urgency::Relief {
+        if self.flush(&self.log.current(), &cut, urgency).await {
             self.commit(cut, "splitting a hot shard, or giving a new database its tag").await;
             self.loads.lock().inherit(&self.log.current(), Instant::now());
         }

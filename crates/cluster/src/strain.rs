@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use tokio::time::Instant;
 
 use crate::choke::{Choke, Usual};
+use crate::falls::REMEMBERED;
 use crate::loads::Report;
 
 /// A member is full when its requests take this share of its cores. Flushes and merges need the rest.
@@ -61,13 +62,20 @@ struct Round {
     /// The share that the event loop has used of the time in which it could get a core.
     crowded: f64,
     is_pressed: bool,
+    is_troubled: bool,
     stolen: f64,
 }
 
 impl Round {
     fn of(report: Option<&Report>) -> Self {
         let Some(report) = report else {
-            return Self { running: Running::default(), crowded: 1.0, is_pressed: true, stolen: 0.0 };
+            return Self {
+                running: Running::default(),
+                crowded: 1.0,
+                is_pressed: true,
+                is_troubled: true,
+                stolen: 0.0,
+            };
         };
         let asked = share(report.loop_pressure.unwrap_or(0));
         // Release 0.8.1 does not tell running from waiting.
@@ -79,6 +87,7 @@ impl Round {
             running: report.running.unwrap_or_default().unstolen(),
             crowded,
             is_pressed: asked.max(share(report.pressure.unwrap_or(0))) > PRESSED,
+            is_troubled: false,
             stolen: report.running.map_or(0.0, |it| share(it.stolen)),
         }
     }
@@ -93,6 +102,8 @@ pub(crate) struct Strain {
     pub choke: Choke,
     /// `None` once it has missed a round.
     pub heard_at: Option<Instant>,
+    /// When it last failed to catch up with shards that it was to get, if that was lately.
+    pub lagged_at: Option<Instant>,
 }
 
 impl Strain {
@@ -106,7 +117,9 @@ impl Strain {
         if is_round {
             self.rounds.truncate(LASTING_ROUNDS - 1);
             self.rounds.push_front(Round::of(report));
+            self.rounds[0].is_troubled |= self.is_troubled();
         }
+        self.lagged_at.take_if(|then| at >= *then + REMEMBERED);
     }
 
     /// The least in each of so many rounds.
@@ -130,6 +143,10 @@ impl Strain {
     /// Whether more work would only wait there.
     pub fn is_troubled(&self) -> bool {
         self.is_full() || self.choke.is_slow
+    }
+
+    pub fn has_long_been_troubled(&self) -> bool {
+        self.kept(LASTING_ROUNDS, |it| u8::from(it.is_troubled).into()) > 0.0
     }
 
     pub fn is_starved(&self) -> bool {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use windlass_base::Task;
 use windlass_files::Fenced;
 
@@ -27,8 +27,12 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) -> Result<(), Fe
     loop {
         tenure.written.notified().await;
         // The jitter spreads out shards that began together.
-        let delay = interval / 2 + owner.env.jitter(interval / 2);
-        let _ = timeout(delay, tenure.flush_wanted.notified()).await;
+        let (delay, woken) = (interval / 2 + owner.env.jitter(interval / 2), Instant::now());
+        // The time begins anew with a flush for a move. Another just before the claim would void what the next owner has followed.
+        let due = || Some(tenure.contents.lock().live.as_ref()?.began.max(woken) + delay);
+        while let Some(due) = due().filter(|&due| Instant::now() < due)
+            && timeout_at(due, tenure.flush_wanted.notified()).await.is_err()
+        {}
         if tenure.live_bytes() > 0 {
             flush().await?;
         }

@@ -2,11 +2,11 @@
 //!
 //! A node is at its slowest when it has just been given shards: its caches are cold, and its peers have yet to connect. So a load
 //! that is a good part of what it can carry comes in several waves, each once the last has left it at ease.
+//! No wave is forced on it. If it stays troubled, or never catches up, the rest get other homes.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::time::Instant;
 use windlass_base::{HashSet, Incarnation, ShardId};
@@ -14,12 +14,11 @@ use windlass_catalog::{Catalog, Change, Shard};
 
 use super::{Planner, Policy};
 use crate::loads::{Loads, SETTLING_TIME};
+use crate::strain::Strain;
 
 /// A wave brings about this share of what its home can do, or more if there would be over so many.
 const WAVE: f64 = 0.25;
 const MAX_WAVES: u64 = 4;
-/// A home that is not at ease after this long gets its next wave all the same, and is then relieved as any other is.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 /// The next shards for one home.
 #[derive(Debug)]
@@ -39,15 +38,17 @@ impl Arrivals {
     }
 
     pub fn end(&mut self, wave: &Wave, now: Instant) {
-        self.0.insert(wave.home, Some(now));
-        self.0.retain(|&home, ended| {
-            !(home == wave.home && wave.is_last) && ended.is_none_or(|at| now < at + PATIENCE)
-        });
+        if wave.is_last {
+            self.0.remove(&wave.home);
+        } else {
+            self.0.insert(wave.home, Some(now));
+        }
     }
 
-    fn admits(&self, home: Incarnation, loads: &Loads, now: Instant) -> bool {
-        let is_due = |at| now >= at + PATIENCE || loads.has_found_at_ease(home, at + SETTLING_TIME);
-        self.0.get(&home).is_none_or(|ended| ended.is_some_and(is_due))
+    /// Forgets the homes that await nothing more.
+    pub fn keep_to(&mut self, planner: &Planner) {
+        let due = HashSet::from_iter(planner.catalog.shards().filter_map(|shard| planner.due_home(shard)));
+        self.0.retain(|home, ended| ended.is_none() || due.contains(home));
     }
 }
 
@@ -58,20 +59,50 @@ pub fn shards_due_home(catalog: &Catalog) -> usize {
     catalog.shards().filter(|shard| planner.due_home(shard).is_some()).count()
 }
 
-impl Planner<'_> {
-    /// The waves that may begin now. They leave out the shards that are `busy`.
-    pub fn homecoming(
-        &self,
-        policy: Policy,
-        arrivals: &Arrivals,
-        busy: &HashSet<ShardId>,
-        now: Instant,
-    ) -> Vec<Wave> {
+impl<'a> Planner<'a> {
+    /// The shards that are due at each home, but for those that are `busy`.
+    fn due(&self, busy: &HashSet<ShardId>) -> BTreeMap<Incarnation, Vec<&'a Arc<Shard>>> {
         let mut due = BTreeMap::<_, Vec<_>>::new();
         for shard in self.catalog.shards().filter(|shard| !busy.contains(&shard.id)) {
             self.due_home(shard).inspect(|&home| due.entry(home).or_default().push(shard));
         }
-        due.retain(|&home, _| arrivals.admits(home, self.loads, now));
+        due
+    }
+
+    /// Whether the shards would be worse off at their home than they are.
+    fn is_worse(&self, home: Incarnation, shards: &[&Arc<Shard>], trouble: fn(&Strain) -> bool) -> bool {
+        let is_sound = |owner| !self.loads.finds(owner, Strain::is_troubled);
+        self.loads.finds(home, trouble) && shards.iter().filter_map(|it| it.owner).any(is_sound)
+    }
+
+    /// Other homes for the shards that theirs cannot take, since nothing is tidied and no roll goes on while they are due there.
+    ///
+    /// A member cannot follow its own shard, so the stand-in becomes the home only if nobody else is at ease.
+    pub fn resettling(mut self, arrivals: &Arrivals, busy: &HashSet<ShardId>) -> Vec<Change> {
+        let mut due = self.due(busy);
+        due.retain(|&home, shards| {
+            let has_had_some = arrivals.0.get(&home).is_some_and(Option::is_some);
+            self.loads.lagged_at(home).is_some()
+                || has_had_some && self.is_worse(home, shards, Strain::has_long_been_troubled)
+        });
+        let shards = due.into_iter().flat_map(|(home, shards)| shards.into_iter().map(move |it| (home, it)));
+        let settle = |(home, shard): (_, &Arc<Shard>)| {
+            let others = self.members.iter().filter(|it| *it.0 != home && Some(*it.0) != shard.owner);
+            let lightest = others.filter(|it| self.is_at_ease(*it.0)).min_by_key(|it| it.1).map(|it| *it.0);
+            Some(self.rehome(shard, lightest.or(shard.owner)?))
+        };
+        shards.filter_map(settle).collect()
+    }
+
+    /// The waves that may begin now. They leave out the shards that are `busy`.
+    pub fn homecoming(&self, policy: Policy, arrivals: &Arrivals, busy: &HashSet<ShardId>) -> Vec<Wave> {
+        let mut due = self.due(busy);
+        due.retain(|&home, shards| {
+            arrivals.0.get(&home).is_none_or(|ended| {
+                ended.is_some_and(|at| self.loads.has_heard(home, at + SETTLING_TIME))
+                    && !self.is_worse(home, shards, Strain::is_troubled)
+            })
+        });
         let wave = |(home, mut shards): (Incarnation, Vec<&Arc<Shard>>)| {
             shards.sort_by_key(|shard| Reverse(self.loads.weight(shard)));
             let (all, size, mut weight) = (shards.len(), self.wave_weight(&shards[0].home, policy), 0);

@@ -62,6 +62,7 @@ impl Planner<'_> {
     /// Gives those `wanted` of the shards without an active owner to their home, an heir, or else the lightest member.
     ///
     /// Members that are full, slow or starved get none while most are not. If the shards are `unflushed`, an heir is still best.
+    /// Those that have failed to catch up come last, and are tried again in turn.
     fn lodge(mut self, wanted: impl Fn(&Shard) -> bool, are_unflushed: bool) -> Vec<Change> {
         let mut stranded: Vec<_> =
             self.catalog.shards().filter(|shard| !self.has_active_owner(shard) && wanted(shard)).collect();
@@ -72,9 +73,10 @@ impl Planner<'_> {
         let place = |shard: &Arc<Shard>| {
             let rank = |&(member, weight): &(&Incarnation, &u64)| {
                 let is_heir = followed.contains(&(*member, shard.id));
-                (unfit.contains(member) && !(is_heir && are_unflushed), !is_heir, *weight)
+                let is_unfit = unfit.contains(member) && !(is_heir && are_unflushed);
+                (self.loads.lagged_at(*member), is_unfit, !is_heir, *weight)
             };
-            let owner = match self.home(shard) {
+            let owner = match self.home(shard).filter(|it| self.loads.lagged_at(it.incarnation).is_none()) {
                 Some(home) => home.incarnation,
                 None => *self.members.iter().min_by_key(rank)?.0,
             };

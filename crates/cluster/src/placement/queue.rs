@@ -16,7 +16,7 @@ const FEW_MOVES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Cause {
-    /// The owner drains, is cordoned, or is a home no more.
+    /// The owner drains, is cordoned or is a home no more, or the home cannot take the shard back.
     Evacuation,
     Homecoming,
     Balance(Urgency),

@@ -60,6 +60,8 @@ impl Steward {
         let (mut catalogs, mut arrivals) = (self.log.subscribe_topology(), Arrivals::default());
         let (mut under_way, mut settling) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut waves = Vec::<Wave>::new();
+        // A cordon hands the role on, with no loads by which to share out the last steward's shards.
+        beside.surveyed.notified().await;
         loop {
             let (catalog, now) = (self.log.current(), Instant::now());
             let is_any_due = shards_due_home(&catalog) > 0;
@@ -73,10 +75,12 @@ impl Steward {
                     settling.extend((!wave.is_last).then(|| sleep(SETTLING_TIME)));
                 }
                 let planner = Planner::new(&catalog, &loads);
+                arrivals.keep_to(&planner);
                 if is_any_due {
-                    let mut busy = queue.shards();
-                    busy.extend(beside.being_cut.lock().iter());
-                    for mut wave in planner.homecoming(policy, &arrivals, &busy, now) {
+                    let mut busy = beside.being_cut.lock().clone();
+                    queue.add(&catalog, planner.clone().resettling(&arrivals, &busy), Cause::Evacuation);
+                    busy.extend(queue.shards());
+                    for mut wave in planner.homecoming(policy, &arrivals, &busy) {
                         arrivals.begin(&wave);
                         queue.add(&catalog, std::mem::take(&mut wave.moves), Cause::Homecoming);
                         waves.push(wave);
@@ -148,10 +152,16 @@ impl Steward {
             None if can_follow && !is_tidying => shards.clone(),
             None => return false,
         };
+        let asked = Instant::now();
         match survey::follow(network, to, &unflushed).await {
             Some(true) => true,
             Some(false) => survey::flush(network, from, &shards, MOVE_PATIENCE).await.is_some(),
-            None => false,
+            None if asked.elapsed() < MOVE_PATIENCE => false,
+            None => {
+                tracing::warn!(node = to.name, "a node cannot catch up with shards, and is passed over");
+                self.loads.lock().note_lag(batch.to, Instant::now());
+                false
+            }
         }
     }
 
@@ -164,14 +174,18 @@ impl Steward {
     }
 
     /// Has the shards that `changes` cut or merge flushed. Returns whether every owner answered.
-    pub(super) async fn flush(&self, catalog: &Catalog, changes: &[Change]) -> bool {
+    pub(super) async fn flush(&self, catalog: &Catalog, changes: &[Change], urgency: Urgency) -> bool {
         let mut leaving = BTreeMap::<Incarnation, Vec<ShardId>>::new();
         for shard in changes.iter().flat_map(taken).filter_map(|id| catalog.shard(id)) {
             shard.owner.inspect(|&owner| leaving.entry(owner).or_default().push(shard.id));
         }
         let owners = leaving.iter().filter_map(|(owner, shards)| Some((catalog.member(*owner)?, shards)));
         let flushes = owners.map(|(owner, shards)| {
-            survey::flush(&*self.node.network, owner, shards, self.usual_patience(catalog, shards))
+            let patience = match urgency {
+                Urgency::Relief => MOVE_PATIENCE,
+                Urgency::Tidying => self.usual_patience(catalog, shards),
+            };
+            survey::flush(&*self.node.network, owner, shards, patience)
         });
         !join_all(Vec::from_iter(flushes)).await.contains(&None)
     }

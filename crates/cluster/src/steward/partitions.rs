@@ -10,7 +10,7 @@ use windlass_catalog::{Database, Group, Order};
 use windlass_log::LogError;
 
 use super::Steward;
-use crate::placement::Planner;
+use crate::placement::{Planner, Urgency};
 use crate::tags::{Choice, Schemas, Usage};
 
 const SCHEMAS_AT_ONCE: usize = 16;
@@ -102,8 +102,9 @@ impl Steward {
         let purpose = format!("cutting database {} by the tags {tags:?}", database.name);
         let change = Vec::from_iter(Planner::new(&catalog, &self.loads.lock()).repartition(database, groups));
         // Every new shard reads all that any old one has not flushed. The second flush takes what came during the first.
-        self.flush(&catalog, &change).await;
-        if !self.flush(&catalog, &change).await && database.wanted_tag().is_none() {
+        self.flush(&catalog, &change, Urgency::Tidying).await;
+        let urgency = if database.wanted_tag().is_some() { Urgency::Relief } else { Urgency::Tidying };
+        if !self.flush(&catalog, &change, urgency).await {
             return;
         }
         self.commit(change, &purpose).await;

@@ -52,17 +52,43 @@ fn a_heavy_load_comes_home_in_waves_that_a_cold_node_can_take() {
 }
 
 #[test]
-fn a_home_that_is_full_slow_or_silent_gets_its_next_wave_late() {
+fn a_home_that_is_full_slow_or_silent_gets_no_next_wave_and_the_rest_get_other_homes() {
     let troubles: [fn(&mut Node); 3] =
         [|it| it.other_work = 1.0, |it| it.slot_millis = 400, |it| it.is_silent = true];
     for (number, trouble) in troubles.into_iter().enumerate() {
         let load = [steady(0.1 * MILLION); 300];
         let (mut world, home, shards) = without_a_home(6, 8.0, &load);
         trouble(&mut world.nodes[home]);
-        let owned = returns(&mut world, home, 31, &load).0;
-        assert!(owned[0] > 0 && owned[0] < shards && owned[29] <= owned[0], "{number}: {owned:?}");
-        assert!(owned[30] > owned[29], "{number}: {owned:?}");
+        let owned = returns(&mut world, home, 20, &load).0;
+        assert!(owned[0] > 0 && owned[0] < shards, "{number}: {owned:?}");
+        assert!(owned.iter().all(|&it| it <= owned[0]), "{number}: {owned:?}");
+        assert_eq!(world.due_home(), 0, "{number}");
+        world.run(120, &load);
+        assert!(world.owned(home) <= owned[0], "{number}");
     }
+}
+
+#[test]
+fn a_home_that_is_full_gets_its_shards_if_their_stand_ins_are_full_too() {
+    let load = [steady(0.2 * MILLION); 360];
+    let (mut world, home, shards) = without_a_home(6, 8.0, &load);
+    assert_eq!(returns(&mut world, home, 30, &load).0[29], shards);
+}
+
+#[test]
+fn a_member_that_has_failed_to_catch_up_is_passed_over_for_a_while() {
+    let load = [steady(0.1 * MILLION); 60];
+    let (mut world, home, _) = without_a_home(6, 8.0, &load);
+    world.start(home);
+    world.note_lag(home);
+    world.run(1, &load);
+    assert_eq!((world.owned(home), world.due_home()), (0, 0));
+    world.drain(0);
+    world.run(300, &load);
+    assert_eq!(world.owned(home), 0);
+    world.scope = Scope::Free;
+    world.run(400, &load);
+    assert!(world.owned(home) >= 10);
 }
 
 #[test]

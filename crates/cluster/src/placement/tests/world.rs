@@ -155,6 +155,14 @@ impl World {
         self.commit(Planner::new(&self.whole.catalog, &self.loads).rescue());
     }
 
+    pub fn note_lag(&mut self, number: usize) {
+        self.loads.note_lag(self.member(number), self.began + Duration::from_secs(self.second));
+    }
+
+    pub fn due_home(&self) -> usize {
+        crate::shards_due_home(&self.whole.catalog)
+    }
+
     /// Deals the nodes to three zones, and returns those that would be heirs.
     pub fn heirs(&mut self) -> Vec<usize> {
         for number in 0..self.nodes.len() {
@@ -220,9 +228,12 @@ impl World {
         self.loads.inherit(&self.whole.catalog, self.began + Duration::from_secs(self.second));
         count += self.choose_homes();
         count += self.commit(Planner::new(&self.whole.catalog, &self.loads).evacuation());
+        let (planner, busy) = (Planner::new(&self.whole.catalog, &self.loads), Default::default());
+        self.arrivals.keep_to(&planner);
+        count += self.commit(planner.resettling(&self.arrivals, &busy));
         let (planner, now) =
             (Planner::new(&self.whole.catalog, &self.loads), self.began + Duration::from_secs(self.second));
-        for wave in planner.homecoming(policy, &self.arrivals, &Default::default(), now) {
+        for wave in planner.homecoming(policy, &self.arrivals, &busy) {
             self.arrivals.end(&wave, now);
             count += self.commit(wave.moves);
         }
