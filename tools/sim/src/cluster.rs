@@ -153,6 +153,11 @@ impl Sim {
         process.kill();
     }
 
+    pub fn are_shards_home(&self) -> bool {
+        let catalog = self.catalog();
+        catalog.shards().all(|it| it.owner == catalog.member_named(&it.home).map(|home| home.incarnation))
+    }
+
     /// Keeps new log entries from a node until the result is dropped.
     pub fn deafen(&self, id: NodeId) -> [Trap; 3] {
         [

@@ -9,6 +9,7 @@
 //! Each of those may also have a crowd of nodes, a log that grows until it is packed, and a segment store.
 
 mod lowering;
+mod planned;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -77,6 +78,9 @@ pub const FIRST_COMBINED_LOWERED_SEED: u64 = 95_000_000_000;
 /// From this seed on there is no undo window, so rows are kept only once a consumer has come. Half of the runs are lowered.
 pub const FIRST_WINDOWLESS_SEED: u64 = 107_000_000_000;
 
+/// From this seed on, nodes whose compute takes time are restarted and cordoned.
+pub const FIRST_PLANNED_SEED: u64 = 112_000_000_000;
+
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
@@ -108,7 +112,8 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     let is_fed = is_combined || is_windowless || is_from(FIRST_FED_SEED);
     let has_theme = is_followed || is_homed || is_rewound || is_fed;
     let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || has_theme && seed % 8 == 7;
-    let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && !has_theme;
+    let is_planned = is_from(FIRST_PLANNED_SEED);
+    let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && !has_theme && !is_planned;
     let shape = Shape {
         is_crowded: world.chance(if is_dense || is_homed { 0.5 } else { 0.12 }),
         packs: world.chance(if is_dense { 0.6 } else { 0.15 }),
@@ -121,6 +126,7 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     let columns = shape.packs.then(|| Columns::start(sim.clone()));
     let consumers = is_fed.then(|| Consumers::start(&sim, is_windowless.then(|| world.millis(0..=30_000))));
     match seed % 8 {
+        _ if is_planned => planned::changes(&sim, shape).await,
         0 | 2 | 4 | 6 if is_lowered => lowering::there_and_back(&sim, shape).await,
         _ if is_lowered => lowering::amid_a_storm(&sim, shape).await,
         0 | 4 if is_partitioned => repartitions(&sim, shape).await,

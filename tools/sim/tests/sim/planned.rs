@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 use windlass_base::Level;
-use windlass_catalog::{Change, Shard};
+use windlass_catalog::Change;
 use windlass_sim::history::{Place, Table};
 use windlass_sim::world::{Moment, NodeId, Step};
 use windlass_sim::{NEW_LEVEL, OLD_LEVEL, Sim};
@@ -58,12 +58,6 @@ fn owned(sim: &Sim, node: NodeId) -> usize {
     catalog.member_named(&Sim::name(node)).map_or(0, |it| catalog.shards_of(it.incarnation).count())
 }
 
-fn are_all_home(sim: &Sim) -> bool {
-    let catalog = sim.catalog();
-    let is_home = |it: &Shard| it.owner == catalog.member_named(&it.home).map(|home| home.incarnation);
-    catalog.shards().all(|it| is_home(it))
-}
-
 /// How far behind their streams the owners that `step` makes were when they began, all together.
 async fn lag_of(sim: &Sim, step: impl Future<Output = ()>) -> Duration {
     let before = sim.count("replayed_batches");
@@ -78,7 +72,7 @@ async fn roll(sim: &Sim, level: Level) -> Duration {
     for node in 0..NODES {
         let restart = async {
             sim.start_at(node, level);
-            sim.until(|| sim.ready_nodes().contains(&node) && are_all_home(sim)).await;
+            sim.until(|| sim.ready_nodes().contains(&node) && sim.are_shards_home()).await;
         };
         lags.push(lag_of(sim, sim.drain(node)).await);
         sleep(UNFLUSHED / 2).await;

@@ -59,6 +59,13 @@ fn changes_of_order_keep_every_promise() {
 }
 
 #[test]
+fn every_planned_move_is_to_an_owner_that_has_caught_up() {
+    for seed in (windlass_sim::FIRST_PLANNED_SEED..).take(16) {
+        assert_eq!(run_seed(seed).violations, [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
 fn zones_restores_and_feeds_together_keep_every_promise() {
     let (restored, fed) = restored_and_fed(windlass_sim::FIRST_COMBINED_SEED, 16);
     assert!(restored >= 16 && fed > 1000, "{restored} tables were restored, and {fed} rows delivered");
