@@ -18,6 +18,7 @@ use super::restart::POLL;
 use crate::client::Client;
 
 const ROLL: &str = "/api/upgrade/roll";
+const CORDON: &str = "/api/cordon";
 /// How many nodes are asked before a look, or a save, is given up.
 const MOST_ASKED: usize = 8;
 
@@ -94,6 +95,30 @@ impl Fleet {
         match timeout(PATIENCE, self.at(node).get::<ClusterView>("/api/cluster")).await {
             Ok(Ok(view)) => view.shards_due_home,
             _ => self.view.shards_due_home,
+        }
+    }
+
+    /// How many of a node's shards have yet to catch up since it got them. One before 0.9.1 does not say.
+    pub async fn shards_behind_at(&self, node: &NodeView) -> u64 {
+        if node.shards == 0 {
+            return 0;
+        }
+        self.traffic_of(node).await.ok().and_then(|it| it["shards_behind"].as_u64()).unwrap_or(0)
+    }
+
+    /// Returns whether that was granted, or `None` if its outcome is unknown.
+    pub async fn set_cordon(&self, name: &str, is_on: bool) -> Option<bool> {
+        let request = self.client.request(if is_on { Method::PUT } else { Method::DELETE }, CORDON);
+        let status = request.query(&[("name", name)]).timeout(PATIENCE).send().await.ok()?.status();
+        (!status.is_server_error()).then_some(status.is_success())
+    }
+
+    /// Tries once to end the cordons of those `cordoned` nodes that are `due`, and leaves the rest in the list.
+    pub async fn uncordon(&self, cordoned: &mut Vec<String>, is_due: impl Fn(&str) -> bool) {
+        for name in Vec::from_iter(cordoned.iter().filter(|name| is_due(name)).cloned()) {
+            if self.set_cordon(&name, false).await.is_some() {
+                cordoned.retain(|it| *it != name);
+            }
         }
     }
 

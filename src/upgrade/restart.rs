@@ -89,11 +89,13 @@ impl Restarter {
         }
     }
 
-    /// Restarts the nodes side by side, and says how each fared.
+    /// Restarts the nodes side by side, and says how each fared. One that is `cordoned` is so only until it has stopped, since
+    /// its command may wait for `/ready`.
     pub async fn restart(
         &self,
         fleet: &mut Fleet,
         names: &[String],
+        cordoned: &mut Vec<String>,
         release: Release,
         patience: Patience,
     ) -> Vec<Restart> {
@@ -119,6 +121,9 @@ impl Restarter {
                 sleep(POLL).await;
                 let ordered = orders.borrow().clone();
                 let is_seen = fleet.look().await.is_ok();
+                let has_stopped = |name: &str| fleet.member(name).is_none_or(|it| !is_old(it.incarnation));
+                let were_cordoned = cordoned.clone();
+                fleet.uncordon(cordoned, has_stopped).await;
                 for (index, name) in names.iter().enumerate() {
                     let Some(order) = ordered.get(name).filter(|_| fared[index].is_none()) else { continue };
                     let mut member = fleet.member(name).filter(|_| is_seen);
@@ -138,7 +143,7 @@ impl Restarter {
                         }
                     };
                     let fault = match order {
-                        Ok(()) if old_run.is_none() && is_ready().await => {
+                        Ok(()) if old_run.is_none() && !were_cordoned.contains(name) && is_ready().await => {
                             fared[index] = Some(Restart::Back(began.elapsed()));
                             continue;
                         }

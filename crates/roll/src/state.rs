@@ -59,7 +59,10 @@ pub struct Roll {
     pub on_trial: Vec<String>,
     /// Those of them that have not been seen to come back.
     pub restarting: Vec<String>,
-    /// How many of the last of them have yet to pass their step.
+    /// The nodes that it may have cordoned, which an operator had not.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub cordoned: Vec<String>,
+    /// How many of the last on trial have yet to pass their step.
     pub unproven: usize,
     /// Nodes that crashed before their turn.
     pub bystanders: Vec<String>,

@@ -109,6 +109,11 @@ impl Shards {
         self.tenures().iter().all(|tenure| tenure.phase() == Phase::Serving || tenure.damage().is_some())
     }
 
+    /// How many of this node's shards have yet to catch up since it took them over, of those that can.
+    pub fn count_behind(&self) -> usize {
+        self.tenures().iter().filter(|it| !it.is_level.load(Relaxed) && it.damage().is_none()).count()
+    }
+
     /// Waits until each shard that is assigned now answers queries, lacks an object, or has moved on.
     pub async fn serving(&self) {
         for tenure in self.tenures() {

@@ -36,6 +36,8 @@ pub(crate) struct Tenure {
     pub unswept: Unswept,
     /// The grafts that it has carried out.
     pub grafted: parking_lot::Mutex<Vec<u64>>,
+    /// It has replayed what its predecessor left, and what came meanwhile.
+    pub is_level: AtomicBool,
     /// Its latest flush is for a planned move.
     pub leaving: AtomicBool,
     /// Asked for while a move waits for its flushes.
@@ -61,6 +63,7 @@ impl Tenure {
             manifest: Default::default(),
             flushing: Default::default(),
             grafted: Default::default(),
+            is_level: AtomicBool::new(false),
             leaving: AtomicBool::new(false),
             haste: Haste::default(),
             flushed_bytes: AtomicU64::new(0),

@@ -2,12 +2,14 @@
 
 mod args;
 mod obstacles;
+mod rest;
 mod twins;
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 use windlass_roll::{Action, Node, Observation, Outcome, Phase, Roll, due, goes_back, judge, step};
 
@@ -109,12 +111,17 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
         obstacle,
     };
     driver.begin(stored).await?;
+    let mut terminate = signal(SignalKind::terminate())?;
     let upkeep = driver.restarter.upkeep(patience);
     let driven = tokio::select! {
         driven = driver.drive() => driven,
         () = upkeep => Err(anyhow!("the cluster was stopped")),
         _ = tokio::signal::ctrl_c() => Err(anyhow!("it was interrupted")),
+        _ = terminate.recv() => Err(anyhow!("it was interrupted")),
     };
+    if let Err(error) = driver.uncordon().await {
+        println!("{error}");
+    }
     if let Restarter::Local(local) = &driver.restarter {
         local.end_with_up()?;
     }
@@ -173,6 +180,7 @@ impl Driver<'_> {
             self.roll = unfinished;
         } else {
             (self.roll.target, self.roll.restarting_store) = (target, unfinished.restarting_store);
+            self.roll.cordoned = unfinished.cordoned;
         }
         if let Some(wanted) = self.wanted.as_ref().filter(|_| self.roll.phase != Phase::Rejected) {
             self.roll.to.clone_from(wanted);
@@ -220,6 +228,11 @@ impl Driver<'_> {
         let plan = self.args.plan();
         let mut outcome = Outcome::None;
         loop {
+            // Those of a step that was put off or has failed, or of a command that was killed.
+            if !self.roll.cordoned.is_empty() {
+                self.uncordon().await?;
+                _ = self.fleet.look().await;
+            }
             let (was, nodes) = (self.roll.phase, self.nodes());
             if matches!(outcome, Outcome::Postponed | Outcome::Watched(_)) {
                 let restarted = self.roll.on_trial.iter().filter(|name| !self.roll.restarting.contains(name));
@@ -306,12 +319,12 @@ impl Driver<'_> {
         self.fleet.check_tls()?;
         self.outwait_loads(names).await?;
         // A node that is down is started whatever state the others are in.
-        if names.iter().any(|name| self.fleet.member(name).is_some()) && !self.others_are_ready(names).await?
-        {
+        if names.iter().any(|name| self.fleet.member(name).is_some()) && !self.await_turn_of(names).await? {
             return Ok(Outcome::Postponed);
         }
         let before = self.nodes();
-        let fared = self.restarter.restart(&mut self.fleet, names, Release::New, self.patience).await;
+        let (fleet, cordoned) = (&mut self.fleet, &mut self.roll.cordoned);
+        let fared = self.restarter.restart(fleet, names, cordoned, Release::New, self.patience).await;
         self.fleet.check_tls()?;
         let (mut untouched, mut faults, mut done) = (Vec::new(), Vec::new(), self.roll.restarted());
         let due = before.iter().filter(|it| !it.is_done || self.roll.on_trial.contains(&it.name)).count();
@@ -369,58 +382,6 @@ impl Driver<'_> {
         Ok(())
     }
 
-    /// Waits until every other member is ready, and has its shards back. Returns false if a node has gone down, which changes what comes next.
-    async fn others_are_ready(&mut self, restarting: &[String]) -> Result<bool> {
-        let began = Instant::now();
-        loop {
-            let looked = self.fleet.look().await;
-            let is_news = |name: &String| match restarting.contains(name) {
-                true => self.args.skip_down && !self.cut_short.contains(name),
-                false => !self.passes_over(name),
-            };
-            if self.fleet.view.absent.iter().any(|node| is_news(&node.name)) {
-                return Ok(false);
-            }
-            let (own, others): (Vec<_>, Vec<_>) =
-                self.fleet.unready().await.into_iter().partition(|node| restarting.contains(&node.name));
-            // A machine that has just died is still a member, and its failed restart would count against the release.
-            let may_be_dead = self.args.skip_down
-                && began.elapsed() < self.patience.start
-                && join_all(own.iter().map(|node| self.fleet.start_of(node)))
-                    .await
-                    .iter()
-                    .any(Result::is_err);
-            match (looked, others.first()) {
-                (Ok(()), None) if may_be_dead || !self.are_shards_home(began).await? => sleep(POLL).await,
-                (Ok(()), None) => return Ok(true),
-                _ if began.elapsed() < self.patience.whole => sleep(POLL).await,
-                (Err(error), _) => return Err(error),
-                (_, Some(node)) => {
-                    bail!("{} was not ready at {} within {:?}", node.name, node.url, self.patience.whole)
-                }
-            }
-        }
-    }
-
-    /// Until restarted nodes have their shards back, their stand-ins carry two loads, and the next drain would give them a third.
-    /// Only a roll back goes on without that, since the release that it leaves may be the reason.
-    async fn are_shards_home(&self, awaited_since: Instant) -> Result<bool> {
-        let (due, waited) = (self.fleet.shards_due_home().await, awaited_since.elapsed());
-        if due > 0
-            && self.roll.phase == Phase::RollingBack
-            && waited >= self.patience.start.min(PATIENCE.start)
-        {
-            println!("going on, although {due} shards have yet to return to their nodes");
-            return Ok(true);
-        }
-        ensure!(
-            due == 0 || waited < self.patience.whole,
-            "{due} shards have yet to return to their nodes after {:?}. A node may be too busy to flush them or to take them",
-            self.patience.whole
-        );
-        Ok(due == 0)
-    }
-
     /// Whether a node that is down is left as it is.
     fn passes_over(&self, name: &String) -> bool {
         self.args.skip_down && !self.roll.on_trial.contains(name)
@@ -438,10 +399,7 @@ impl Driver<'_> {
     }
 
     async fn finish(&mut self) -> Result<Vec<String>> {
-        let began = Instant::now();
-        while !self.are_shards_home(began).await? {
-            sleep(POLL).await;
-        }
+        self.await_rest().await?;
         self.fleet.look().await?;
         if let Some(wanted) = &self.wanted
             && let Some(node) = self.fleet.view.nodes.iter().find(|node| &node.version != wanted)
@@ -484,7 +442,10 @@ impl Driver<'_> {
             names = self.safe_to_turn_back(names).await?;
         }
         let down: Vec<_> = names.iter().filter(|name| self.fleet.member(name).is_none()).cloned().collect();
-        let fared = self.restarter.restart(&mut self.fleet, &names, Release::Earlier, self.patience).await;
+        let fared = self
+            .restarter
+            .restart(&mut self.fleet, &names, &mut Vec::new(), Release::Earlier, self.patience)
+            .await;
         let (mut back, mut stuck) = (Vec::new(), Vec::new());
         for (name, fared) in names.into_iter().zip(fared) {
             let version = self.fleet.member(&name).map_or("", |node| &node.version);

@@ -87,6 +87,9 @@ pub(super) async fn end(
     let is_rolling_back = stored_roll(&catalog).is_some_and(|roll| roll.phase == Phase::RollingBack);
     if name == Hold::ROLL && (is_rolling_back || !changes.is_empty()) {
         changes.push(Change::set_roll(None));
+        let cordoned = stored_roll(&catalog).map(|roll| roll.cordoned).unwrap_or_default();
+        let left = catalog.cordons().filter(|place| cordoned.iter().any(|it| it == place));
+        changes.extend(left.map(|name| Change::cordon(name, false)));
         changes.extend(restore_unnamed(&catalog));
     }
     if changes.is_empty() {

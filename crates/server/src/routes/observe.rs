@@ -108,8 +108,10 @@ pub(super) async fn traffic(
     let (now, started) = (server.door.traffic.now(), server.door.traffic.started);
     let seconds = server.door.traffic.seconds(since..now);
     let (draining, resident) = (server.door.is_draining(), process::resident_bytes());
+    let behind =
+        server.door.node.session().filter(|it| !it.log.is_mirror()).map(|it| it.shards.count_behind());
     Json(
         json!({"now": now, "started": started, "draining": draining, "resident_bytes": resident, "seconds": seconds,
-            "loads": server.door.loads.view()}),
+            "loads": server.door.loads.view(), "shards_behind": behind}),
     )
 }

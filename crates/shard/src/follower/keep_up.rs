@@ -17,7 +17,7 @@ use crate::stream::{self, Goal, Stuck};
 use crate::view::{Phase, View};
 
 /// How often it fetches when no scan does. The writer then still has the rows in memory.
-pub(super) const FETCH_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const FETCH_EVERY: Duration = Duration::from_secs(1);
 /// It ends after this long without a scan, and sooner once followers have three quarters of their memory.
 const IDLE: Duration = Duration::from_secs(120);
 const IDLE_WHEN_SHORT: Duration = Duration::from_secs(5);

@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use windlass_base::{Budget, Sequence, ShardId};
 use windlass_catalog::{Pin, PinId, PinKind, Shard};
 
+pub(crate) use self::keep_up::FETCH_EVERY;
 use crate::owner::Owner;
 use crate::stream::{self, Goal, Stuck};
 use crate::view::{ShardSnapshot, View};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{MutexGuard, Notify};
 use tokio::task::yield_now;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use windlass_base::{StreamId, StreamPosition, obeys};
 use windlass_catalog::Catalog;
 use windlass_files::{Damage, Fault, STREAMED};
@@ -15,6 +15,7 @@ use windlass_stream::{Piece, Push, Run, Setback, Want};
 
 use super::{poison, switch};
 use crate::damage::LOOK_AGAIN;
+use crate::follower::FETCH_EVERY;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::view::{Contents, View};
@@ -87,7 +88,11 @@ impl Fetching {
 pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     Box::pin(switch::switch(&owner, &tenure)).await;
     loop {
+        let began = Instant::now();
         let caught_up = Box::pin(catch_up(&owner, &tenure, Goal::Upkeep)).await;
+        if caught_up.as_ref().is_ok_and(|&bytes| bytes < BUSY_BYTES || began.elapsed() <= FETCH_EVERY) {
+            tenure.is_level.store(true, SeqCst);
+        }
         if caught_up.is_ok() && tenure.damage().is_some_and(|it| !matches!(it.fault, Fault::Poison(_))) {
             tenure.mended();
         }
