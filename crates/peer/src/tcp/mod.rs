@@ -46,10 +46,11 @@ pub struct TcpConfig {
     pub certificates: Option<Arc<Certificates>>,
 }
 
-/// Keeps a probe from queueing behind a batch, and a batch from queueing behind a scan's result.
+/// Keeps a probe from queueing behind a batch or the catalog's entries, and a batch from queueing behind a scan's result.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Lane {
     Control,
+    Log,
     Write,
     Scan,
     /// These two are encrypted even on loopback, where a tunnel to the other site may begin.
@@ -66,9 +67,8 @@ impl Lane {
 impl From<Service> for Lane {
     fn from(service: Service) -> Self {
         match service {
-            Service::Probe | Service::Placement | Service::Log | Service::Tail | Service::Liveness => {
-                Self::Control
-            }
+            Service::Probe | Service::Placement | Service::Liveness => Self::Control,
+            Service::Log | Service::Tail => Self::Log,
             Service::Write | Service::Stream | Service::Referral | Service::Limits => Self::Write,
             Service::Scan | Service::Block | Service::Queries | Service::Detour | Service::Help => Self::Scan,
             Service::Site => Self::Site,
