@@ -1,4 +1,4 @@
-//! Which homes keep failing. No I/O.
+//! Which nodes are no good as homes. No I/O.
 //!
 //! A machine that is too slow for a home's load falls silent under it, and looks sound again as soon as it has lost its
 //! shards. If they always came back to it, their writes would fail for as long as it runs.
@@ -9,12 +9,19 @@ use std::time::Duration;
 use tokio::time::Instant;
 use windlass_catalog::{Catalog, Departure};
 
-/// A node that has fallen twice within this time is a home only if there is no other.
+use crate::loads::Loads;
+
+/// For this long a node is held to have fallen, crawled or lagged.
 pub(crate) const REMEMBERED: Duration = Duration::from_secs(600);
 
-/// The homes that this steward has seen sidelined or evicted, by name.
+/// What this steward has seen of nodes, by name.
 #[derive(Default)]
-pub(crate) struct Falls(BTreeMap<String, Record>);
+pub(crate) struct Falls {
+    /// The homes that were sidelined or evicted.
+    fallen: BTreeMap<String, Record>,
+    /// When each last crawled.
+    crawled: BTreeMap<String, Instant>,
+}
 
 struct Record {
     last: Instant,
@@ -23,7 +30,10 @@ struct Record {
 }
 
 impl Falls {
-    pub fn take_from(&mut self, catalog: &Catalog, now: Instant) {
+    pub fn take_from(&mut self, catalog: &Catalog, loads: &Loads, now: Instant) {
+        let crawling = catalog.members().filter(|it| loads.finds(it.incarnation, |it| it.crawls));
+        self.crawled.extend(crawling.map(|it| (it.name.clone(), now)));
+        self.crawled.retain(|_, at| now - *at < REMEMBERED);
         let homes = catalog.home_plan().unwrap_or_default().names;
         let down = catalog
             .roster()
@@ -32,20 +42,24 @@ impl Falls {
     }
 
     fn note(&mut self, down: &[&String], now: Instant) {
-        self.0.retain(|name, record| {
+        self.fallen.retain(|name, record| {
             record.is_down &= down.contains(&name);
             record.is_down || now - record.last < REMEMBERED
         });
         for &name in down {
-            if self.0.get(name).is_none_or(|it| !it.is_down) {
-                let is_repeated = self.0.contains_key(name);
-                self.0.insert(name.clone(), Record { last: now, is_repeated, is_down: true });
+            if self.fallen.get(name).is_none_or(|it| !it.is_down) {
+                let is_repeated = self.fallen.contains_key(name);
+                self.fallen.insert(name.clone(), Record { last: now, is_repeated, is_down: true });
             }
         }
     }
 
+    pub fn has_crawled(&self, name: &str) -> bool {
+        self.crawled.contains_key(name)
+    }
+
     pub fn is_repeated(&self, name: &str) -> bool {
-        self.0.get(name).is_some_and(|it| it.is_repeated)
+        self.fallen.get(name).is_some_and(|it| it.is_repeated)
     }
 }
 

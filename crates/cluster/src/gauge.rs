@@ -23,16 +23,16 @@ fn shares<const N: usize>(before: Reading<N>, after: Reading<N>) -> [u64; N] {
     std::array::from_fn(|of| (share(of) * 1e3) as u64)
 }
 
-fn demands(env: &Env) -> Reading<2> {
-    (Instant::now(), [env.cpu_demand(), env.loop_demand()])
+fn demands(env: &Env) -> Reading<3> {
+    (Instant::now(), [env.cpu_demand(), env.loop_demand(), env.loop_time()])
 }
 
 pub(crate) struct Gauge {
     env: Env,
     /// As of the last call of [`Self::pressures`].
-    demands: Mutex<Reading<2>>,
+    demands: Mutex<Reading<3>>,
     /// The oldest first.
-    times: Mutex<VecDeque<Reading<3>>>,
+    times: Mutex<VecDeque<Reading<4>>>,
     /// The mean time of its slots between those readings.
     slot_times: Mutex<[Option<Duration>; READINGS - 1]>,
     /// The share of its verdicts between them that reported a queue.
@@ -50,18 +50,29 @@ impl Gauge {
         }
     }
 
-    /// The shares of their time that the cores and the event loop have run or waited to, since the last call.
+    /// Since the last call: the share of their time in which the cores have been wanted, which only earlier releases go by, and
+    /// that in which the event loop has been awake.
     pub fn pressures(&self) -> (u64, u64) {
         let now = demands(&self.env);
-        shares(std::mem::replace(&mut *self.demands.lock(), now), now).into()
+        let [cores, wanted, run] = shares(std::mem::replace(&mut *self.demands.lock(), now), now);
+        (cores, self.awake(wanted, run))
+    }
+
+    /// Under a quota of less than a core, any flush keeps the loop waiting for the rest of that core. That says nothing of its load.
+    fn awake(&self, wanted: u64, run: u64) -> u64 {
+        wanted.saturating_sub(1000_u64.saturating_sub(self.cores())).max(run)
+    }
+
+    fn cores(&self) -> u64 {
+        (self.env.cores() * 1e3) as u64
     }
 
     /// A member that has only just started counts as idle.
     pub fn running(&self) -> Running {
         let times = self.times.lock();
-        let [tasks, event_loop, stolen] =
-            times.get(READINGS - 1).map_or([0; 3], |&last| shares(times[0], last));
-        Running { tasks, event_loop, stolen }
+        let [tasks, event_loop, stolen, wanted] =
+            times.get(READINGS - 1).map_or([0; 4], |&last| shares(times[0], last));
+        Running { tasks, event_loop, stolen, awake: self.awake(wanted, event_loop), cores: self.cores() }
     }
 
     /// What its slots have taken in the best of the last seconds, so that one stall does not count. `None` if it has put
@@ -82,8 +93,9 @@ impl Gauge {
         loop {
             let was_full = self.running().is_full();
             self.env.doze(READ_EVERY).await;
+            let env = &self.env;
             let reading =
-                (Instant::now(), [self.env.task_time(), self.env.loop_time(), self.env.stolen_time()]);
+                (Instant::now(), [env.task_time(), env.loop_time(), env.stolen_time(), env.loop_demand()]);
             {
                 let (mut times, mut slot_times, mut queued) =
                     (self.times.lock(), self.slot_times.lock(), self.queued.lock());

@@ -7,6 +7,7 @@ mod admission;
 mod capacity;
 mod choke;
 mod config;
+mod current;
 mod detour;
 mod falls;
 mod gauge;

@@ -37,6 +37,8 @@ const IDLE: f64 = FULL / 2.0;
 /// In each round, dearness rises by at least the first factor while the owner stays full, or falls by at most the second.
 const RISE: f64 = 1.5;
 const FALL: f64 = 0.9;
+/// A split has relieved nobody if the piece that stays still takes this share of the time that the whole did.
+const FUTILE: f64 = 0.75;
 /// About that of a point with a request of its own.
 const MAX_DEARNESS: f64 = 128.0;
 
@@ -92,6 +94,10 @@ struct Known {
     load: Load,
     /// At least 1.
     dearness: f64,
+    /// For the piece of a split that has stayed with its owner: the dearness at which the split would have been futile.
+    futile_at: Option<f64>,
+    /// The dearness that its owner's time has last shown.
+    seen: Option<f64>,
     owner: Option<Incarnation>,
     epoch: Epoch,
     /// How many rounds have found it under that epoch.
@@ -103,7 +109,16 @@ struct Known {
 impl Known {
     fn new(shard: &Shard) -> Self {
         let (load, history) = Default::default();
-        Self { load, dearness: 1.0, owner: shard.owner, epoch: shard.epoch, rounds: 0, history }
+        Self {
+            load,
+            dearness: 1.0,
+            futile_at: None,
+            seen: None,
+            owner: shard.owner,
+            epoch: shard.epoch,
+            rounds: 0,
+            history,
+        }
     }
 
     fn note(&mut self, mut load: Load, is_round: bool) {
@@ -154,6 +169,12 @@ impl Loads {
         self.shards.get(&shard.id).map_or(1.0, |it| it.dearness)
     }
 
+    /// Whether a database's last split has left its owner as busy as before, as when every request has lines for every piece.
+    pub fn was_split_in_vain(&self, database: &Database) -> bool {
+        let mut known = database.shards().iter().filter_map(|it| self.shards.get(&it.id));
+        known.any(|it| it.futile_at.zip(it.seen).is_some_and(|(futile, seen)| seen >= futile))
+    }
+
     /// The most work that it has had lately, once it has been watched for long enough.
     pub fn recent_peak(&self, shard: &Shard) -> Option<u64> {
         let history = &self.shards.get(&shard.id)?.history;
@@ -167,8 +188,7 @@ impl Loads {
 
     /// Whether its owner has had it for a while, and has time to spare.
     pub fn is_calm(&self, shard: &Shard) -> bool {
-        let is_busy = |owner| self.finds(owner, Strain::is_pressed) || self.finds(owner, Strain::is_full);
-        self.is_settled(shard) && !shard.owner.is_some_and(is_busy)
+        self.is_settled(shard) && shard.owner.is_some_and(|it| self.level(it) < IDLE)
     }
 
     /// Whether every shard with `busy` work has had about as much for a while. Moves that follow a burst would soon be undone.
@@ -208,9 +228,9 @@ impl Loads {
         self.strains.get(&member).map_or(0.0, Strain::level)
     }
 
-    /// Whether it has answered the last round, and a survey no earlier than `since`.
-    pub fn has_heard(&self, member: Incarnation, since: Instant) -> bool {
-        self.strains.get(&member).is_some_and(|it| it.heard_at >= Some(since))
+    /// When it last answered, unless it has since missed a round or been sidelined.
+    pub fn heard_at(&self, member: Incarnation) -> Option<Instant> {
+        self.strains.get(&member)?.heard_at
     }
 
     /// It has failed to catch up with shards that it was to get, and is passed over for a while.
@@ -220,6 +240,17 @@ impl Loads {
 
     pub fn lagged_at(&self, member: Incarnation) -> Option<Instant> {
         self.strains.get(&member)?.lagged_at
+    }
+
+    /// Those of the middle member, or of the larger of two.
+    pub fn usual_cores(&self) -> Option<f64> {
+        self.median(Strain::cores)
+    }
+
+    fn median(&self, of: fn(&Strain) -> Option<f64>) -> Option<f64> {
+        let mut all = Vec::from_iter(self.strains.values().filter_map(of));
+        all.sort_by(f64::total_cmp);
+        all.get(all.len() / 2).copied()
     }
 
     /// How many homes the owners' load would fill.
@@ -261,12 +292,15 @@ impl Loads {
     /// Shares the load of shards that are gone among their heirs, whose own meters have yet to settle.
     pub fn inherit(&mut self, catalog: &Catalog, now: Instant) {
         let gone: Vec<_> = self.shards.extract_if(|&id, _| catalog.shard(id).is_none()).collect();
-        for (id, Known { load, dearness, owner, .. }) in gone {
+        for (id, Known { load, dearness, seen, owner, .. }) in gone {
             let heirs: Vec<_> = catalog.heirs_of(id).collect();
             for heir in &heirs {
                 self.unsettled.extend(owner.into_iter().chain(heir.owner).map(|member| (member, now)));
                 let known = self.shards.entry(heir.id).or_insert_with(|| Known::new(heir));
                 known.dearness = known.dearness.max(dearness);
+                if heirs.len() > 1 && heir.owner == owner {
+                    known.futile_at = seen.map(|it| it.max(1.0) * heirs.len() as f64 * FUTILE);
+                }
                 known.load.points_per_second += load.points_per_second / heirs.len() as u64;
                 known.load.scans_per_second += load.scans_per_second / heirs.len() as u64;
                 if let Some(profile) = &load.profile {
@@ -280,7 +314,7 @@ impl Loads {
     /// Takes in a survey. A shard with `limit` of work should by itself just fill its owner.
     pub fn absorb(&mut self, catalog: &Catalog, Survey { at, is_round, answers }: Survey, limit: u64) {
         self.inherit(catalog, at);
-        self.strains.retain(|&member, _| catalog.member(member).is_some());
+        self.strains.retain(|&member, _| catalog.member(member).is_some() && !catalog.is_sidelined(member));
         self.unsettled.retain(|_, since| at < *since + SETTLING_TIME);
         // Each member's work that has come or gone, and all that it has or had.
         let mut works = HashMap::<Incarnation, (u64, u64)>::default();
@@ -311,6 +345,8 @@ impl Loads {
                 }
             }
         }
+        let usual = self.median(Strain::pace).unwrap_or(0.0);
+        self.strains.values_mut().for_each(|it| it.compare_pace(usual));
         self.price(catalog, &answered, limit, is_round);
     }
 
@@ -322,7 +358,9 @@ impl Loads {
         let has_room = homes.iter().filter(|&&level| level < IDLE).count() * 2 >= homes.len();
         let mut works = HashMap::<_, u64>::default();
         self.shards.values().for_each(|it| *works.entry(it.owner).or_default() += it.load.work());
-        let judged = members.iter().filter(|it| idlest < FULL && !self.unsettled.contains_key(it));
+        let judged = members
+            .iter()
+            .filter(|it| idlest < FULL && !self.unsettled.contains_key(it) && !self.strains[it].crawls);
         let levels: HashMap<_, _> = judged.filter_map(|it| Some((Some(*it), level(it)?))).collect();
         for known in self.shards.values_mut() {
             let Some(&level) = levels.get(&known.owner) else { continue };
@@ -336,7 +374,7 @@ impl Loads {
                 (false, true) => seen.clamp(known.dearness * FALL, known.dearness),
                 (false, false) => known.dearness,
             };
-            known.dearness = dearness.clamp(1.0, MAX_DEARNESS);
+            (known.dearness, known.seen) = (dearness.clamp(1.0, MAX_DEARNESS), Some(seen));
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+use tokio::time::Instant;
 use windlass_base::{ClusterId, Env, Incarnation};
 use windlass_blob::Bucket;
 use windlass_log::{CommitError, Log};
@@ -27,6 +29,9 @@ pub struct Membership {
     pub(crate) network: Arc<Watched>,
     pub(crate) prober: Arc<Prober>,
     pub(crate) heartbeat: Heartbeat,
+    pub(crate) gauge: Arc<Gauge>,
+    /// When it last knew itself to be a member, with no gap since in which it could have been evicted unawares.
+    pub(crate) current_at: Mutex<Instant>,
 }
 
 impl Membership {
@@ -39,10 +44,11 @@ impl Membership {
         config: ClusterConfig,
     ) -> Arc<Self> {
         let timing = Timing(config.failure_timeout);
-        let prober = Prober::start(env, network.unwatched(), bucket.clone(), timing);
+        let (gauge, current_at) = (Arc::new(Gauge::new(env)), Mutex::new(Instant::now()));
+        let prober = Prober::start(env, network.unwatched(), bucket.clone(), gauge.clone(), timing);
         detour::serve(env, &network.unwatched());
         let heartbeat = Heartbeat::new(&bucket, cluster, timing);
-        Arc::new(Self { config, timing, bucket, network, prober, heartbeat })
+        Arc::new(Self { config, timing, bucket, network, prober, heartbeat, gauge, current_at })
     }
 
     /// Waits until this node and the members can reach each other, and then joins.
@@ -86,10 +92,11 @@ impl Membership {
         let loads = Arc::default();
         let streams = shards.streams().clone();
         Liveness::start(env, self.clone(), log.clone(), streams, Arc::clone(&loads));
-        let gauge = Arc::new(Gauge::new(env));
-        let surges = survey::serve(env, &*self.network, shards.clone(), gauge.clone(), log.own_limits());
+        *self.current_at.lock() = Instant::now();
+        env.spawn(self.clone().stay_current(env.clone(), log.clone()));
+        let surges = survey::serve(env, &*self.network, shards.clone(), self.gauge.clone(), log.own_limits());
         env.spawn(capacity::keep_to_smallest(self.clone(), log.clone()));
-        env.spawn(survey::tell_of_surges(self.clone(), env.clone(), log.clone(), shards, gauge));
+        env.spawn(survey::tell_of_surges(self.clone(), env.clone(), log.clone(), shards));
         env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), loads).run(surges));
     }
 

@@ -144,14 +144,14 @@ impl<'a> Planner<'a> {
 
     /// Whether it has the time for a flush or a replay that nothing urges.
     fn is_at_ease(&self, member: Incarnation) -> bool {
-        !self.loads.finds(member, |it| it.is_troubled() || it.is_stalled() || it.lagged_at.is_some())
+        !self.loads.finds(member, |it| it.is_troubled() || it.lagged_at.is_some())
             && !self.starved.contains(&member)
     }
 
     /// Moves from the heaviest members to the lightest, while they differ by enough to be worth it.
     ///
     /// The heaviest member limits the whole cluster, so less is tolerated once members carry several times what
-    /// splits a shard. A member that has stalled neither gives nor takes, and a full one only gives. While the load
+    /// splits a shard. A member that is slow or silent neither gives nor takes, and a full one only gives. While the load
     /// changes, only those give that need relief, unless some member has no shard at all. While shards are away from
     /// their homes, so that it may not tidy, only a member gives that is full and has had time to warm up.
     fn balance(mut self, policy: Policy, may_tidy: bool) -> Vec<Change> {

@@ -15,11 +15,14 @@ use windlass_peer::{Address, Network, Service};
 
 use crate::config::Timing;
 use crate::detour;
+use crate::gauge::Gauge;
 
 /// The first byte of a ping. Another form needs another number, and a level.
 const PING: u8 = 0;
 /// A ping whose answer is to be held back.
 const WATCH: u8 = 1;
+/// What a member that is full answers to an empty probe. Any other says nothing, and earlier releases read neither.
+pub(crate) const FULL: &[u8] = &[1];
 /// A peer that was slow to answer is given this many times as long again.
 const SLOWNESS_ALLOWED: u32 = 4;
 /// The most addresses that one ping may ask a witness to try.
@@ -86,6 +89,7 @@ pub(crate) struct Prober {
     env: Env,
     network: Arc<dyn Network>,
     bucket: Bucket,
+    gauge: Arc<Gauge>,
     timing: Timing,
     standing: Mutex<Standing>,
     /// The members whose pings have arrived since [`Self::take_callers`].
@@ -102,12 +106,19 @@ struct Late {
 }
 
 impl Prober {
-    pub fn start(env: &Env, network: Arc<dyn Network>, bucket: Bucket, timing: Timing) -> Arc<Self> {
+    pub fn start(
+        env: &Env,
+        network: Arc<dyn Network>,
+        bucket: Bucket,
+        gauge: Arc<Gauge>,
+        timing: Timing,
+    ) -> Arc<Self> {
         let (standing, callers, pings_heard, late) = Default::default();
         let prober = Arc::new(Self {
             env: env.clone(),
             network,
             bucket,
+            gauge,
             timing,
             standing,
             callers,
@@ -120,6 +131,9 @@ impl Prober {
             async move {
                 match (prober, Ping::decode(&request)) {
                     (Some(prober), Ok(ping)) => padded(ping.hold, prober.answer(ping).await.encode()),
+                    (Some(prober), _) if request.is_empty() && prober.gauge.running().is_full() => {
+                        FULL.into()
+                    }
                     _ => Bytes::new(),
                 }
             }

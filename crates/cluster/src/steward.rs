@@ -51,9 +51,7 @@ pub(crate) struct Steward {
 /// The work that goes on beside the surveys, since it waits for flushes.
 struct Beside {
     queue: Mutex<Queue>,
-    /// A survey has led to moves.
-    queued: Notify,
-    /// There has been one.
+    /// A survey has ended, or has led to moves.
     surveyed: Notify,
     being_cut: Mutex<HashSet<ShardId>>,
     cuts: mpsc::UnboundedSender<(Change, Urgency)>,
@@ -80,8 +78,8 @@ impl Steward {
 
     async fn act(&self, succeeds_another: bool, surges: &Notify) {
         let (cuts, planned) = mpsc::unbounded();
-        let (queue, queued, surveyed, being_cut) = Default::default();
-        let beside = Beside { queue, queued, surveyed, being_cut, cuts };
+        let (queue, surveyed, being_cut) = Default::default();
+        let beside = Beside { queue, surveyed, being_cut, cuts };
         futures::join!(
             self.make_cuts(planned, &beside),
             self.beat(),
@@ -130,10 +128,8 @@ impl Steward {
             let present = catalog.members().filter(|it| !catalog.is_set_aside(it));
             let now: Vec<_> = present.map(|member| member.incarnation).collect();
             if now != members {
-                // A node that comes back has its shards waiting, so only a newcomer is worth a survey.
-                let homes: HashSet<_> = catalog.shards().map(|shard| &shard.home).collect();
-                if catalog.members().any(|it| !members.contains(&it.incarnation) && !homes.contains(&it.name))
-                {
+                // One that has come gets no shard until it has been surveyed.
+                if now.iter().any(|it| !members.contains(it)) {
                     look_due = Some(Instant::now());
                 }
                 (members, members_since) = (now, Instant::now());
@@ -176,7 +172,7 @@ impl Steward {
         if !self.node.config.chooses_homes {
             return false;
         }
-        self.demand.lock().falls.take_from(&catalog, Instant::now());
+        self.demand.lock().falls.take_from(&catalog, &self.loads.lock(), Instant::now());
         let plan = self.demand.lock().plan(&catalog, self.policy(), absences_are_lasting);
         let differs = !plan.names.is_empty() && catalog.home_plan().as_ref() != Some(&plan);
         if differs {
@@ -211,7 +207,8 @@ impl Steward {
     }
 
     fn policy(&self) -> Policy {
-        self.node.policy(&self.env)
+        let own = self.node.policy(&self.env);
+        Policy { cores: self.loads.lock().usual_cores().unwrap_or(own.cores), ..own }
     }
 
     /// Does what the planner says. Returns how soon to look again, if before the next round.
@@ -227,7 +224,7 @@ impl Steward {
         let step = Planner::new(&catalog, &self.loads.lock()).next(policy, &schemas, scope);
         let balance = |moves, urgency| {
             beside.queue.lock().add(&catalog, moves, Cause::Balance(urgency));
-            beside.queued.notify_one();
+            beside.surveyed.notify_one();
         };
         // Loads that are about to change are no ground for a plan. But a member that needs relief waits for no other's move.
         let is_in_flux = |urgency| {

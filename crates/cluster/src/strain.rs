@@ -1,8 +1,7 @@
 //! How full a member is, from its reports. No I/O.
 //!
-//! Time on a core is load, and is believed within seconds. Waiting for a core is not: it comes with every stall, and moving
-//! shards then only deepens that. It counts only once it has lasted, and only as far as it leaves the event loop no rest.
-//! Time that a virtual machine's host takes comes and goes too. Once it has lasted, it counts as the load's own.
+//! It is full when its event loops get no sleep, whether they run or wait for a core, or when they have used up its quota.
+//! Time that a virtual machine's host takes comes and goes. Once it has lasted, it counts as the load's own.
 //! A member can also be full with idle cores, if its link is (`choke`).
 
 use std::collections::VecDeque;
@@ -17,14 +16,12 @@ use crate::loads::Report;
 pub(crate) const FULL: f64 = 0.7;
 /// An event loop keeps all tasks until it is four fifths busy, however many cores are idle. So its share counts for less.
 const LOOP_WEIGHT: f64 = 0.8;
-/// A member is pressed while its threads, or its event loop, run or wait for this share of their time.
-const PRESSED: f64 = 0.6;
-/// A member is starved while its host takes this share of its cores' time.
+/// A member is starved while its host takes this share of its cores' time, and crawls at less than this share of the usual pace.
 const STARVED: f64 = 0.25;
 /// What has held for this many rounds is no stall.
 const LASTING_ROUNDS: usize = 3;
 
-/// The time that a member has spent on its cores in the last seconds, in thousandths.
+/// What a member has done with its time in the last seconds, in thousandths.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Running {
     /// Of all the cores that its requests can use. Flushes, merges and large scans are left out.
@@ -32,6 +29,9 @@ pub(crate) struct Running {
     pub event_loop: u64,
     /// What the machine's host has taken of all its cores.
     pub stolen: u64,
+    /// In which the event loop has not slept. Both this and `cores` are 0 from a member that is not asked for them.
+    pub awake: u64,
+    pub cores: u64,
 }
 
 fn share(thousandths: u64) -> f64 {
@@ -40,17 +40,24 @@ fn share(thousandths: u64) -> f64 {
 
 impl Running {
     fn strain(self) -> f64 {
-        share(self.tasks).max(LOOP_WEIGHT * share(self.event_loop))
+        share(self.tasks).max(LOOP_WEIGHT * share(self.event_loop.max(self.awake)))
     }
 
     /// The shares of the time that the host has left.
     fn unstolen(self) -> Self {
         let grown = |time: u64| time.min(1000) * 1000 / 1000_u64.saturating_sub(self.stolen).max(1);
-        Self { tasks: grown(self.tasks), event_loop: grown(self.event_loop), stolen: 0 }
+        let [tasks, event_loop, awake] = [self.tasks, self.event_loop, self.awake].map(grown);
+        Self { tasks, event_loop, awake, stolen: 0, ..self }
     }
 
     pub fn is_full(self) -> bool {
         self.strain() >= FULL
+    }
+
+    /// How much of one core its event loop gets when it wants one.
+    pub fn pace(self) -> Option<f64> {
+        let granted = (self.event_loop + 1) as f64 / (self.awake + 1) as f64 * (1.0 - share(self.stolen));
+        (self.cores > 0).then(|| granted.min(share(self.cores)))
     }
 }
 
@@ -59,38 +66,10 @@ impl Running {
 struct Round {
     /// Of the time that the host has left.
     running: Running,
-    /// The share that the event loop has used of the time in which it could get a core.
-    crowded: f64,
-    is_pressed: bool,
-    is_troubled: bool,
+    /// The share of the time since the last round in which the event loop has not slept. A member that is silent had none.
+    awake: f64,
     stolen: f64,
-}
-
-impl Round {
-    fn of(report: Option<&Report>) -> Self {
-        let Some(report) = report else {
-            return Self {
-                running: Running::default(),
-                crowded: 1.0,
-                is_pressed: true,
-                is_troubled: true,
-                stolen: 0.0,
-            };
-        };
-        let asked = share(report.loop_pressure.unwrap_or(0));
-        // Release 0.8.1 does not tell running from waiting.
-        let crowded = report.running.map_or(asked, |it| {
-            let waited = (asked - share(it.event_loop)).max(0.0);
-            share(it.unstolen().event_loop) / (1.0 - waited).max(f64::EPSILON)
-        });
-        Self {
-            running: report.running.unwrap_or_default().unstolen(),
-            crowded,
-            is_pressed: asked.max(share(report.pressure.unwrap_or(0))) > PRESSED,
-            is_troubled: false,
-            stolen: report.running.map_or(0.0, |it| share(it.stolen)),
-        }
-    }
+    is_troubled: bool,
 }
 
 /// One member's last reports.
@@ -100,6 +79,8 @@ pub(crate) struct Strain {
     /// The newest first.
     rounds: VecDeque<Round>,
     pub choke: Choke,
+    /// Its machine gives it so little that no share of the load is small enough: every request waits for its slowest piece.
+    pub crawls: bool,
     /// `None` once it has missed a round.
     pub heard_at: Option<Instant>,
     /// When it last failed to catch up with shards that it was to get, if that was lately.
@@ -114,12 +95,32 @@ impl Strain {
             self.running = report.and_then(|it| it.running);
             self.heard_at = report.map(|_| at);
         }
+        let running = self.running.unwrap_or_default();
         if is_round {
             self.rounds.truncate(LASTING_ROUNDS - 1);
-            self.rounds.push_front(Round::of(report));
-            self.rounds[0].is_troubled |= self.is_troubled();
+            self.rounds.push_front(Round {
+                running: running.unstolen(),
+                awake: report.map_or(1.0, |it| share(it.loop_pressure.unwrap_or(0))),
+                stolen: share(running.stolen),
+                is_troubled: false,
+            });
+            self.rounds[0].is_troubled = self.is_troubled();
         }
         self.lagged_at.take_if(|then| at >= *then + REMEMBERED);
+    }
+
+    pub fn cores(&self) -> Option<f64> {
+        self.running.filter(|it| it.cores > 0).map(|it| it.cores as f64 / 1e3)
+    }
+
+    pub fn pace(&self) -> Option<f64> {
+        self.running?.pace()
+    }
+
+    /// A loop that mostly sleeps shows little of what it could get, so only a quota counts against it.
+    pub fn compare_pace(&mut self, usual: f64) {
+        let pace = if self.running.is_some_and(Running::is_full) { self.pace() } else { self.cores() };
+        self.crawls = pace.map_or(self.crawls, |it| it < STARVED * usual);
     }
 
     /// The least in each of so many rounds.
@@ -127,11 +128,16 @@ impl Strain {
         (0..rounds).map(|back| self.rounds.get(back).map_or(0.0, &of)).fold(1.0, f64::min)
     }
 
+    /// Earlier releases tell of their sleep only in rounds, and a member that is silent not at all.
+    fn sleeplessness(&self) -> f64 {
+        LOOP_WEIGHT * self.kept(LASTING_ROUNDS, |it| it.awake)
+    }
+
     /// From 0 to 1.
     pub fn level(&self) -> f64 {
         let now = self.running.unwrap_or_default();
         now.strain()
-            .max(LOOP_WEIGHT * self.kept(LASTING_ROUNDS, |it| it.crowded))
+            .max(self.sleeplessness())
             .max(self.kept(LASTING_ROUNDS, |it| it.running.strain()).min(now.unstolen().strain()))
             .max((FULL * self.choke.share()).min(1.0))
     }
@@ -142,7 +148,8 @@ impl Strain {
 
     /// Whether more work would only wait there.
     pub fn is_troubled(&self) -> bool {
-        self.is_full() || self.choke.is_slow
+        let has_missed_round = self.heard_at.is_none() && !self.rounds.is_empty();
+        self.is_full() || self.choke.is_slow || self.crawls || has_missed_round
     }
 
     pub fn has_long_been_troubled(&self) -> bool {
@@ -168,16 +175,9 @@ impl Strain {
 
     /// How much of a home it has filled for a while. New homes start cold, so a few seconds are no reason for them.
     pub fn filled(&self) -> f64 {
-        self.kept(2, |it| share(it.running.tasks.max(it.running.event_loop)))
-            .max(self.kept(LASTING_ROUNDS, |it| it.crowded))
-    }
-
-    pub fn is_pressed(&self) -> bool {
-        self.rounds.front().is_some_and(|it| it.is_pressed)
-    }
-
-    /// Whether it has lately begun to wait for its cores or to answer late, which may pass by itself.
-    pub fn is_stalled(&self) -> bool {
-        self.is_pressed() && self.kept(LASTING_ROUNDS, |it| u8::from(it.is_pressed).into()) == 0.0
+        match self.sleeplessness() {
+            FULL.. => 1.0,
+            _ => self.kept(2, |it| share(it.running.tasks.max(it.running.event_loop))),
+        }
     }
 }

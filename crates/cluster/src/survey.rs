@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use windlass_base::{DecodeError, Env, Level, Reader, ShardId, TableId, Writer};
-use windlass_catalog::records::WORKER_MEANS;
+use windlass_catalog::records::{GATHERED, WORKER_MEANS};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Limits, Member, OrderId, Position};
 use windlass_log::Log;
@@ -34,6 +34,8 @@ const CAPACITY: u8 = 21;
 const REPORT_OF_MEANS: u8 = 22;
 /// Names shards that the receiver is about to get. It answers whether it follows them, once it has caught up or cannot.
 const FOLLOW: u8 = 23;
+/// As `REPORT_OF_MEANS`, with the time awake and the cores first. It needs the level of [`GATHERED`].
+const REPORT_OF_SLEEP: u8 = 24;
 
 /// No request is needed for correctness, so the steward goes on without an answer after this.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
@@ -89,12 +91,16 @@ impl Answerer {
                     return Ok(follows.encode());
                 }
             }
-            asked @ (REPORT | REPORT_OF_MEANS) => {
+            asked @ (REPORT | REPORT_OF_MEANS | REPORT_OF_SLEEP) => {
                 let (floor, running) = (reader.varint()?, self.gauge.running());
                 // Any shard of a full member may have to be split.
                 let shards = self.loads(if running.is_full() { 0 } else { floor });
                 let (pressure, loop_pressure) = reader.bool()?.then(|| self.gauge.pressures()).unzip();
-                let encode = if asked == REPORT { encode_report } else { encode_with_means };
+                let encode = match asked {
+                    REPORT => encode_report,
+                    REPORT_OF_MEANS => encode_with_means,
+                    _ => encode_with_sleep,
+                };
                 return Ok(encode(&Report {
                     pressure,
                     shards,
@@ -130,13 +136,7 @@ impl Answerer {
 }
 
 /// Tells the steward whenever a shard's load has leapt, or this member has become full, so that it need not wait for its next round.
-pub(crate) async fn tell_of_surges(
-    node: Arc<Membership>,
-    env: Env,
-    log: Log,
-    shards: Shards,
-    gauge: Arc<Gauge>,
-) {
+pub(crate) async fn tell_of_surges(node: Arc<Membership>, env: Env, log: Log, shards: Shards) {
     let tell = async || {
         if let Some(steward) = log.current().steward() {
             call(&*node.network, steward, vec![SURGE], SHORT_PATIENCE).await;
@@ -151,7 +151,7 @@ pub(crate) async fn tell_of_surges(
     };
     let fillings = async {
         loop {
-            gauge.fills(shards.streams()).await;
+            node.gauge.fills(shards.streams()).await;
             tell().await;
         }
     };
@@ -166,11 +166,15 @@ pub(crate) async fn report(
     floor: u64,
     is_round: bool,
 ) -> Option<Report> {
-    let has_means = level >= WORKER_MEANS.level();
-    let mut request = vec![if has_means { REPORT_OF_MEANS } else { REPORT }];
+    let (asked, decode): (_, fn(&[u8]) -> _) = match level {
+        _ if level >= GATHERED.level() => (REPORT_OF_SLEEP, decode_with_sleep),
+        _ if level >= WORKER_MEANS.level() => (REPORT_OF_MEANS, decode_with_means),
+        _ => (REPORT, decode_report),
+    };
+    let mut request = vec![asked];
     (floor, is_round).put(&mut request);
     let answer = call(network, member, request, if is_round { PATIENCE } else { SHORT_PATIENCE }).await?;
-    if has_means { decode_with_means(&answer) } else { decode_report(&answer) }.ok()
+    decode(&answer).ok()
 }
 
 /// Has a member flush, so that the next owner has little to replay. Returns the shards that it names as written meanwhile.
@@ -255,6 +259,18 @@ fn encode_with_means(report: &Report) -> Vec<u8> {
     [(report.running.map_or(0, |it| it.stolen), report.queued).encode(), encode_report(report)].concat()
 }
 
+fn encode_with_sleep(report: &Report) -> Vec<u8> {
+    [report.running.map_or((0, 0), |it| (it.awake, it.cores)).encode(), encode_with_means(report)].concat()
+}
+
+fn decode_with_sleep(bytes: &[u8]) -> Result<Report, DecodeError> {
+    let reader = &mut Reader::new(bytes);
+    let (awake, cores): (u32, u32) = Wire::take(reader)?;
+    let report = decode_with_means(reader.rest())?;
+    let running = report.running.map(|it| Running { awake: awake.into(), cores: cores.into(), ..it });
+    Ok(Report { running, ..report })
+}
+
 fn decode_with_means(bytes: &[u8]) -> Result<Report, DecodeError> {
     let reader = &mut Reader::new(bytes);
     let (stolen, queued): (u32, u32) = Wire::take(reader)?;
@@ -286,7 +302,7 @@ fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
         pressure,
         shards,
         loop_pressure,
-        running: running.map(|(tasks, event_loop)| Running { tasks, event_loop, stolen: 0 }),
+        running: running.map(|(tasks, event_loop)| Running { tasks, event_loop, ..Running::default() }),
         slot_millis: reader.varint::<u32>().ok().map(u64::from),
         queued: 0,
     })
@@ -324,8 +340,10 @@ mod tests {
         let longer = Report { loop_pressure: Some(5), ..report.clone() };
         assert_eq!(encode_report(&longer), [&bytes[..], &[1, 5]].concat());
         assert_eq!(decode_report(&encode_report(&longer)), Ok(longer));
-        let running =
-            Report { running: Some(Running { tasks: 8, event_loop: 3, stolen: 0 }), ..report.clone() };
+        let running = Report {
+            running: Some(Running { tasks: 8, event_loop: 3, ..Running::default() }),
+            ..report.clone()
+        };
         assert_eq!(encode_report(&running), [&bytes[..], &[0, 1, 8, 3]].concat());
         let logging = Report { slot_millis: Some(40), ..running.clone() };
         assert_eq!(decode_report(&encode_report(&running)), Ok(running));
@@ -334,6 +352,14 @@ mod tests {
         let starved = Report { running: starved, queued: 9, ..logging.clone() };
         assert_eq!(encode_report(&starved), encode_report(&logging), "as 0.9.0 reads it");
         assert_eq!(encode_with_means(&starved), [&[7, 9], &encode_report(&logging)[..]].concat());
+        let sleepless = starved.running.map(|it| Running { awake: 90, cores: 50, ..it });
+        let sleepless = Report { running: sleepless, ..starved.clone() };
+        let with_sleep = encode_with_sleep(&sleepless);
+        assert_eq!(with_sleep, [&[90, 50], &encode_with_means(&starved)[..]].concat());
+        for (at, byte) in (0..with_sleep.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+            let changed = decode_with_sleep(&[&with_sleep[..at], &[byte], &with_sleep[at + 1..]].concat());
+            assert!(byte != with_sleep[at] || changed.as_ref() == Ok(&sleepless));
+        }
         assert_eq!(decode_with_means(&encode_with_means(&starved)), Ok(starved));
         assert_eq!(decode_report(&encode_report(&logging)), Ok(logging));
         let mut growing = report.clone();

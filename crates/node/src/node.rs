@@ -98,7 +98,7 @@ impl Node {
         !state.draining
             && match &state.phase {
                 Phase::Member(session, membership) => {
-                    !membership.is_blind() && session.why_shunned().is_none()
+                    membership.is_current() && session.why_shunned().is_none()
                 }
                 Phase::Standby(_) => self.bucket.silence() < STANDBY_BLIND_AFTER,
                 Phase::Outside | Phase::Failed(_) => false,

@@ -70,10 +70,11 @@ pub(crate) struct Owner {
     pub tenures: RwLock<Tenures>,
 }
 
-/// Bounds on the claims and flushes that run at once.
+/// Bounds on the claims, flushes and turns of replays that run at once.
 pub(crate) struct Turns {
     pub claims: Semaphore,
     pub flushes: Semaphore,
+    pub replays: Semaphore,
 }
 
 impl Owner {
@@ -135,7 +136,11 @@ impl Owner {
             pinned,
             surged: Notify::new(),
             set_aside: watch::Sender::new(()),
-            turns: Turns { claims: Semaphore::new(CLAIMS_AT_ONCE), flushes: Semaphore::new(FLUSHES_AT_ONCE) },
+            turns: Turns {
+                claims: Semaphore::new(CLAIMS_AT_ONCE),
+                flushes: Semaphore::new(FLUSHES_AT_ONCE),
+                replays: Semaphore::new((env.cores() / 2.0).ceil() as usize),
+            },
             upkeep: Upkeep::new(keeper.turns.clone()),
             tenures: RwLock::default(),
             keeper,

@@ -105,11 +105,13 @@ async fn restore(
     time: i64,
     cuts: Vec<(Cut, i64)>,
 ) -> Result<(&'static str, Sequence), String> {
-    // Only a fault keeps a change out of every cut for a second, or a cut on its way until a second after `time`.
+    // Only a fault keeps a change out of every cut for a second, or a cut on its way for as long and until after `time`.
+    // The store's dates are whole seconds, so nobody can tell how long after.
     let was_held_up = move |before: i64| {
         let owed = before - 1_000_000_000 + SEEN_WITHIN..time - SEEN_WITHIN;
-        let was_on_its_way =
-            |&(cut, stored): &(Cut, i64)| cut.time - 1 == before && stored > time + 1_000_000_000;
+        let was_on_its_way = |&(cut, stored): &(Cut, i64)| {
+            cut.time - 1 == before && stored > time.max(cut.time + 1_000_000_000)
+        };
         !cuts.iter().any(|it| owed.contains(&it.1)) || cuts.iter().any(was_on_its_way)
     };
     let ask = async move |session: Arc<Session>| {

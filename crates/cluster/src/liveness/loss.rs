@@ -1,7 +1,8 @@
 //! Finding the node or the zone that loses packets.
 //!
 //! By its delay alone, a lost packet looks like a busy process. But it holds up only one connection. So a probe counts as
-//! lost only if a later one, on another connection, has overtaken it by far.
+//! lost only if a later one, on another connection, has overtaken it by far. In a member that is full, one event loop overtakes
+//! another too, so that counts only against one that has not said so.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use windlass_peer::Service;
 
 use super::message::{Finding, Request};
 use super::{Liveness, Members, TICKS, address, panel};
+use crate::probe::FULL;
 
 /// The second probe follows after this long, and the first then has as long again after its answer.
 const STEP: Duration = Duration::from_millis(30);
@@ -30,7 +32,7 @@ const BETWEEN_EXAMINATIONS: Duration = Duration::from_millis(250);
 /// What became of a small probe.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Passage {
-    Answered,
+    Answered { is_full: bool },
     Overtaken,
     Unanswered,
 }
@@ -50,19 +52,20 @@ impl Liveness {
         };
         tokio::select! {
             biased;
-            reply = &mut first => if reply.is_ok() { Passage::Answered } else { Passage::Unanswered },
+            reply = &mut first => reply.map_or(Passage::Unanswered, |it| Passage::Answered { is_full: it == FULL }),
             overtook = timeout(LONGEST, second) => if overtook == Ok(true) { Passage::Overtaken } else { Passage::Unanswered },
         }
     }
 
-    /// The finding is late if there was no time for all the probes.
+    /// The finding is late if there was no time for all the probes, or they cannot tell.
     async fn try_for_loss(&self, member: &Member) -> Finding {
         let trial = async {
             // This one may have to open the connection.
-            self.send_small_probe(member).await;
+            let mut is_full = self.send_small_probe(member).await == Passage::Answered { is_full: true };
             for _ in 0..PROBES {
                 match self.send_small_probe(member).await {
-                    Passage::Answered => {}
+                    Passage::Answered { is_full: says_so } => is_full |= says_so,
+                    Passage::Overtaken if is_full => return Finding::Late,
                     Passage::Overtaken => return Finding::Faulty,
                     Passage::Unanswered => sleep(STEP).await,
                 }

@@ -60,7 +60,9 @@ impl Liveness {
                     // Lost packets may have passed for silence, and then clients are still sent there.
                     self.examine(member).await;
                 }
-                if passage != Passage::Answered || !self.log.current().is_sidelined(member.incarnation) {
+                if !matches!(passage, Passage::Answered { .. })
+                    || !self.log.current().is_sidelined(member.incarnation)
+                {
                     return false;
                 }
             }

@@ -1,7 +1,7 @@
 //! Taking shards back to a node that has returned.
 //!
 //! A node is at its slowest when it has just been given shards: its caches are cold, and its peers have yet to connect. So a load
-//! that is a good part of what it can carry comes in several waves, each once the last has left it at ease.
+//! that is a good part of what it can carry comes in several waves, each once a survey has found it at ease.
 //! No wave is forced on it. If it stays troubled, or never catches up, the rest get other homes.
 
 use std::cmp::Reverse;
@@ -78,12 +78,11 @@ impl<'a> Planner<'a> {
     /// Other homes for the shards that theirs cannot take, since nothing is tidied and no roll goes on while they are due there.
     ///
     /// A member cannot follow its own shard, so the stand-in becomes the home only if nobody else is at ease.
-    pub fn resettling(mut self, arrivals: &Arrivals, busy: &HashSet<ShardId>) -> Vec<Change> {
+    pub fn resettling(mut self, busy: &HashSet<ShardId>) -> Vec<Change> {
         let mut due = self.due(busy);
         due.retain(|&home, shards| {
-            let has_had_some = arrivals.0.get(&home).is_some_and(Option::is_some);
             self.loads.lagged_at(home).is_some()
-                || has_had_some && self.is_worse(home, shards, Strain::has_long_been_troubled)
+                || self.is_worse(home, shards, Strain::has_long_been_troubled)
         });
         let shards = due.into_iter().flat_map(|(home, shards)| shards.into_iter().map(move |it| (home, it)));
         let settle = |(home, shard): (_, &Arc<Shard>)| {
@@ -98,10 +97,10 @@ impl<'a> Planner<'a> {
     pub fn homecoming(&self, policy: Policy, arrivals: &Arrivals, busy: &HashSet<ShardId>) -> Vec<Wave> {
         let mut due = self.due(busy);
         due.retain(|&home, shards| {
-            arrivals.0.get(&home).is_none_or(|ended| {
-                ended.is_some_and(|at| self.loads.has_heard(home, at + SETTLING_TIME))
-                    && !self.is_worse(home, shards, Strain::is_troubled)
-            })
+            let is_due = |heard| {
+                arrivals.0.get(&home).is_none_or(|ended| ended.is_some_and(|at| heard >= at + SETTLING_TIME))
+            };
+            self.loads.heard_at(home).is_some_and(is_due) && !self.is_worse(home, shards, Strain::is_troubled)
         });
         let wave = |(home, mut shards): (Incarnation, Vec<&Arc<Shard>>)| {
             shards.sort_by_key(|shard| Reverse(self.loads.weight(shard)));

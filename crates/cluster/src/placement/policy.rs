@@ -23,7 +23,7 @@ const CORES_PER_SHARD: f64 = 2.5;
 /// A table is busy if a step of this size would split it.
 const STEP: u64 = 10;
 
-/// The settings, and what the steward takes every member to be like, since it is so itself.
+/// The settings, and what the steward takes every member to be like.
 #[derive(Clone, Copy)]
 pub(crate) struct Policy {
     pub config: ClusterConfig,

@@ -91,6 +91,30 @@ fn an_owner_that_is_full_beside_idle_ones_sheds_within_seconds_and_for_good() {
 }
 
 #[test]
+fn a_split_that_relieves_nobody_is_not_repeated() {
+    let (mut world, load) = (World::new(12, 1.0, 1), [Traffic { requests: 0.9, ..steady(90_000.0) }]);
+    world.run(60, &load);
+    assert_eq!((world.cuts, world.run(1800, &load)), (1, 0));
+}
+
+#[test]
+fn a_machine_that_crawls_is_relieved_of_everything_and_of_no_piece() {
+    for nodes in [3, 12] {
+        let (mut world, load) = (World::new(nodes, 1.0, 12), [steady(30_000.0); 12]);
+        world.run(90, &load);
+        let starved = world.owner(0);
+        world.nodes[starved].waits = 0.95;
+        world.run(1, &load);
+        assert_eq!((world.owned(starved), world.cuts), (0, 0), "{nodes}");
+        world.nodes[starved].waits = 0.0;
+        world.run(500, &load);
+        assert_eq!(world.owned(starved), 0, "{nodes}");
+        world.run(200, &load);
+        assert!(world.homes().names.contains(&starved.to_string()), "{nodes}");
+    }
+}
+
+#[test]
 fn a_slow_machine_is_left_what_it_can_carry() {
     let (mut world, load) = (World::new(4, 8.0, 40), [steady(0.3 * MILLION); 40]);
     world.nodes[2].slowness = 4.0;
@@ -278,7 +302,7 @@ fn recording(text: &str) -> Vec<Vec<Traffic>> {
     let traffic = |word: &str| {
         let numbers = Vec::from_iter(word.split(',').map(|it| it.parse::<f64>().unwrap()));
         let [points, scans, new_series, series, bytes] = numbers[..] else { panic!("{word}") };
-        Traffic { points, scans, new_series, series, bytes, cost: 1.0 }
+        Traffic { points, scans, new_series, series, bytes, ..Traffic::default() }
     };
     let lines = text.lines().filter(|it| !it.starts_with('#'));
     let databases = Vec::from_iter(lines.map(|it| Vec::from_iter(it.split(' ').skip(1).map(traffic))));

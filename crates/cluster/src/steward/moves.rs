@@ -78,7 +78,7 @@ impl Steward {
                 arrivals.keep_to(&planner);
                 if is_any_due {
                     let mut busy = beside.being_cut.lock().clone();
-                    queue.add(&catalog, planner.clone().resettling(&arrivals, &busy), Cause::Evacuation);
+                    queue.add(&catalog, planner.clone().resettling(&busy), Cause::Evacuation);
                     busy.extend(queue.shards());
                     for mut wave in planner.homecoming(policy, &arrivals, &busy) {
                         arrivals.begin(&wave);
@@ -95,7 +95,7 @@ impl Steward {
                 Some((batch, is_made)) = under_way.next() => beside.queue.lock().end(&batch, is_made),
                 // The next wave waits for a survey.
                 Some(()) = settling.next() => surges.notify_one(),
-                () = beside.queued.notified() => {}
+                () = beside.surveyed.notified() => {}
                 () = topology_change(&mut catalogs, &catalog) => {}
                 () = sleep(LOOK_EVERY), if is_any_due => {}
             }
@@ -143,6 +143,7 @@ impl Steward {
             (catalog.level() >= WORKER_MEANS.level(), batch.cause == Cause::Balance(Urgency::Tidying));
         let patience = match batch.cause {
             _ if !can_follow && !is_tidying => MOVE_PATIENCE,
+            _ if self.loads.lock().finds(batch.from, |it| it.crawls) => Duration::ZERO,
             Cause::Balance(_) => self.usual_patience(&catalog, &shards),
             Cause::Evacuation | Cause::Homecoming => LONG_PATIENCE,
         };

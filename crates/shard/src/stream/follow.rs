@@ -294,7 +294,10 @@ async fn apply(owner: &Owner, view: &View, stream: StreamId, want: &Want, run: R
         bytes += pieces.iter().map(|piece| piece.rows.plain_bytes()).sum::<usize>();
         if bytes > turn_ends {
             turn_ends = bytes + BYTES_PER_TURN;
+            // However many shards are replayed, requests wait for a few of their turns only, and so get what time they need.
+            let turn = if is_current { None } else { owner.turns.replays.acquire().await.ok() };
             yield_now().await;
+            drop(turn);
             // Packed rows may take twenty times their size here, so room at the fetch says little.
             if wait_for_memory(owner, view, Goal::Query).await.is_err() {
                 return Ok(bytes);

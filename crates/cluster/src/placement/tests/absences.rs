@@ -58,13 +58,14 @@ fn a_home_that_is_full_slow_or_silent_gets_no_next_wave_and_the_rest_get_other_h
     for (number, trouble) in troubles.into_iter().enumerate() {
         let load = [steady(0.1 * MILLION); 300];
         let (mut world, home, shards) = without_a_home(6, 8.0, &load);
+        let first = returns(&mut world, home, 1, &load).0[0];
+        assert!(first > 0 && first < shards, "{number}: {first}");
         trouble(&mut world.nodes[home]);
-        let owned = returns(&mut world, home, 20, &load).0;
-        assert!(owned[0] > 0 && owned[0] < shards, "{number}: {owned:?}");
-        assert!(owned.iter().all(|&it| it <= owned[0]), "{number}: {owned:?}");
-        assert_eq!(world.due_home(), 0, "{number}");
-        world.run(120, &load);
-        assert!(world.owned(home) <= owned[0], "{number}");
+        for second in 0..140 {
+            world.run(1, &load);
+            assert!(world.owned(home) <= first, "{number}: {second}");
+            assert!(second < 20 || world.due_home() == 0, "{number}: {second}");
+        }
     }
 }
 

@@ -39,11 +39,13 @@ pub struct Traffic {
     pub bytes: f64,
     /// Of each point and scan, beside the usual.
     pub cost: f64,
+    /// The share of a node that its requests take of each owner, however few of their lines that gets.
+    pub requests: f64,
 }
 
 impl Default for Traffic {
     fn default() -> Self {
-        Self { points: 0.0, scans: 0.0, new_series: 0.0, series: 0.0, bytes: 0.0, cost: 1.0 }
+        Self { points: 0.0, scans: 0.0, new_series: 0.0, series: 0.0, bytes: 0.0, cost: 1.0, requests: 0.0 }
     }
 }
 
@@ -230,7 +232,7 @@ impl World {
         count += self.commit(Planner::new(&self.whole.catalog, &self.loads).evacuation());
         let (planner, busy) = (Planner::new(&self.whole.catalog, &self.loads), Default::default());
         self.arrivals.keep_to(&planner);
-        count += self.commit(planner.resettling(&self.arrivals, &busy));
+        count += self.commit(planner.resettling(&busy));
         let (planner, now) =
             (Planner::new(&self.whole.catalog, &self.loads), self.began + Duration::from_secs(self.second));
         for wave in planner.homecoming(policy, &self.arrivals, &busy) {
@@ -244,6 +246,8 @@ impl World {
     }
 
     fn choose_homes(&mut self) -> usize {
+        let now = self.began + Duration::from_secs(self.second);
+        self.demand.falls.take_from(&self.whole.catalog, &self.loads, now);
         let plan = self.demand.plan(&self.whole.catalog, self.policy, self.scope == Scope::Free);
         self.commit(Vec::from_iter(
             (self.whole.catalog.home_plan().as_ref() != Some(&plan)).then(|| plan.change()),
@@ -262,7 +266,9 @@ impl World {
             load.work() as f64 * of(shard).cost * if is_cold { 1.0 + node.coldness } else { 1.0 }
         };
         let work = shards.iter().map(cost).sum::<f64>();
-        node.fullness = node.other_work + work * node.slowness / POINTS_PER_CORE / self.policy.cores.min(5.0);
+        let requests = shards.iter().map(|it| of(it.0).requests).fold(0.0, f64::max);
+        node.fullness =
+            node.other_work + requests + work * node.slowness / POINTS_PER_CORE / self.policy.cores.min(5.0);
 
         let points = shards.iter().map(|(_, load)| load.points_per_second as f64).sum::<f64>();
         node.is_choked = points > node.link;
@@ -275,7 +281,8 @@ impl World {
         let on_loop = (node.fullness * ON_LOOP).min((1.0 - node.waits) * (1.0 - node.stolen));
         let [tasks, event_loop, stolen] =
             [node.fullness.min(1.0 - node.stolen), on_loop, node.stolen].map(thousandths);
-        let running = Running { tasks, event_loop, stolen };
+        let (awake, cores) = (thousandths(on_loop + node.waits), (self.policy.cores * 1e3) as u64);
+        let running = Running { tasks, event_loop, stolen, awake, cores };
         let running = Some(running).filter(|_| !node.is_old);
         let is_full = running.is_some_and(Running::is_full);
         let floor = if is_full { 0 } else { self.policy.sample_floor(catalog, &self.loads, member) };
@@ -290,7 +297,7 @@ impl World {
         let report = Report {
             pressure: is_round.then(|| thousandths(node.fullness)),
             shards: shards.into_iter().map(|(shard, load)| (shard.id, load)).collect(),
-            loop_pressure: is_round.then(|| thousandths(on_loop + node.waits)),
+            loop_pressure: is_round.then_some(awake),
             running,
             slot_millis: Some(slot_millis).filter(|_| points > 0.0 && !node.is_old),
             queued: node.queued,
