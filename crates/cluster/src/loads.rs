@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_base::{Epoch, HashMap, Incarnation, ShardId};
+use windlass_base::{Epoch, HashMap, HashSet, Incarnation, ShardId};
 use windlass_catalog::{Catalog, Database, Member, Shard};
 use windlass_shard::{POINTS_PER_SCAN, Profile, Samples};
 
@@ -37,8 +37,6 @@ const IDLE: f64 = FULL / 2.0;
 /// In each round, dearness rises by at least the first factor while the owner stays full, or falls by at most the second.
 const RISE: f64 = 1.5;
 const FALL: f64 = 0.9;
-/// A split has relieved nobody if the piece that stays still takes this share of the time that the whole did.
-const FUTILE: f64 = 0.75;
 /// About that of a point with a request of its own.
 const MAX_DEARNESS: f64 = 128.0;
 
@@ -94,10 +92,10 @@ struct Known {
     load: Load,
     /// At least 1.
     dearness: f64,
-    /// For the piece of a split that has stayed with its owner: the dearness at which the split would have been futile.
-    futile_at: Option<f64>,
-    /// The dearness that its owner's time has last shown.
-    seen: Option<f64>,
+    /// The share of its owner's time that each point a second of that member's work has last taken.
+    cost: Option<f64>,
+    /// For the piece of a dear shard that has stayed with its owner.
+    split: Option<Split>,
     owner: Option<Incarnation>,
     epoch: Epoch,
     /// How many rounds have found it under that epoch.
@@ -106,14 +104,30 @@ struct Known {
     history: VecDeque<u64>,
 }
 
+/// Whether a split has relieved its owner. If every request has lines for every piece, each costs what the whole did.
+struct Split {
+    cost_before: f64,
+    pieces: usize,
+    is_vain: bool,
+}
+
+impl Split {
+    /// It is in vain once it saves under half of what it should, and until it saves three quarters.
+    fn judge(&mut self, cost: f64) {
+        let share = (self.pieces as f64).recip();
+        let saved = (1.0 - share * cost / self.cost_before) / (1.0 - share);
+        self.is_vain = saved < if self.is_vain { 0.75 } else { 0.5 };
+    }
+}
+
 impl Known {
     fn new(shard: &Shard) -> Self {
         let (load, history) = Default::default();
         Self {
             load,
             dearness: 1.0,
-            futile_at: None,
-            seen: None,
+            cost: None,
+            split: None,
             owner: shard.owner,
             epoch: shard.epoch,
             rounds: 0,
@@ -169,10 +183,10 @@ impl Loads {
         self.shards.get(&shard.id).map_or(1.0, |it| it.dearness)
     }
 
-    /// Whether a database's last split has left its owner as busy as before, as when every request has lines for every piece.
+    /// Whether a database's last split has not relieved its owner.
     pub fn was_split_in_vain(&self, database: &Database) -> bool {
         let mut known = database.shards().iter().filter_map(|it| self.shards.get(&it.id));
-        known.any(|it| it.futile_at.zip(it.seen).is_some_and(|(futile, seen)| seen >= futile))
+        known.any(|it| it.split.as_ref().is_some_and(|it| it.is_vain))
     }
 
     /// The most work that it has had lately, once it has been watched for long enough.
@@ -292,14 +306,15 @@ impl Loads {
     /// Shares the load of shards that are gone among their heirs, whose own meters have yet to settle.
     pub fn inherit(&mut self, catalog: &Catalog, now: Instant) {
         let gone: Vec<_> = self.shards.extract_if(|&id, _| catalog.shard(id).is_none()).collect();
-        for (id, Known { load, dearness, seen, owner, .. }) in gone {
+        for (id, Known { load, dearness, cost, owner, .. }) in gone {
             let heirs: Vec<_> = catalog.heirs_of(id).collect();
             for heir in &heirs {
                 self.unsettled.extend(owner.into_iter().chain(heir.owner).map(|member| (member, now)));
                 let known = self.shards.entry(heir.id).or_insert_with(|| Known::new(heir));
                 known.dearness = known.dearness.max(dearness);
-                if heirs.len() > 1 && heir.owner == owner {
-                    known.futile_at = seen.map(|it| it.max(1.0) * heirs.len() as f64 * FUTILE);
+                if dearness > 1.0 && heirs.len() > 1 && heir.owner == owner {
+                    let split = |cost_before| Split { cost_before, pieces: heirs.len(), is_vain: false };
+                    known.split = cost.filter(|&it| it > 0.0).map(split);
                 }
                 known.load.points_per_second += load.points_per_second / heirs.len() as u64;
                 known.load.scans_per_second += load.scans_per_second / heirs.len() as u64;
@@ -362,19 +377,25 @@ impl Loads {
             .iter()
             .filter(|it| idlest < FULL && !self.unsettled.contains_key(it) && !self.strains[it].crawls);
         let levels: HashMap<_, _> = judged.filter_map(|it| Some((Some(*it), level(it)?))).collect();
-        for known in self.shards.values_mut() {
+        let in_vain = catalog.databases().filter(|it| self.was_split_in_vain(it));
+        let in_vain = HashSet::from_iter(in_vain.flat_map(|it| it.shards()).map(|it| it.id));
+        for (id, known) in &mut self.shards {
             let Some(&level) = levels.get(&known.owner) else { continue };
             let seen = (level - idlest) / (FULL - idlest) * limit as f64 / works[&known.owner].max(1) as f64;
             // Others' cores can be busy, and still have room for what one link does not carry.
             let is_choked = known.owner.is_some_and(|it| self.strains[&it].is_choked());
+            // A split does divide what a link carries. And later the traffic may be another.
+            known.cost = (!is_choked).then(|| level / works[&known.owner].max(1) as f64);
+            known.split.take_if(|it| is_choked || !it.is_vain && known.history.len() == COOLING_ROUNDS);
+            known.split.iter_mut().zip(known.cost).for_each(|(split, cost)| split.judge(cost));
             let dearness = match (level >= FULL, is_round) {
                 (true, _) if !has_room && !is_choked => known.dearness,
-                (true, true) => seen.max(known.dearness * RISE),
-                (true, false) => seen.max(known.dearness),
+                (true, true) if !in_vain.contains(id) => seen.max(known.dearness * RISE),
+                (true, _) => seen.max(known.dearness),
                 (false, true) => seen.clamp(known.dearness * FALL, known.dearness),
                 (false, false) => known.dearness,
             };
-            (known.dearness, known.seen) = (dearness.clamp(1.0, MAX_DEARNESS), Some(seen));
+            known.dearness = dearness.clamp(1.0, MAX_DEARNESS);
         }
     }
 }

@@ -18,7 +18,7 @@ use super::message::{Finding, Request};
 use super::{Liveness, Members, TICKS, address, panel};
 use crate::probe::FULL;
 
-/// The second probe follows after this long, and the first then has as long again after its answer.
+/// The second probe follows after this long, and the first then has at least as long again after its answer.
 const STEP: Duration = Duration::from_millis(30);
 /// How long two probes may both go unanswered.
 const LONGEST: Duration = Duration::from_millis(500);
@@ -44,9 +44,12 @@ impl Liveness {
         let mut first = pin!(network.call(&to, Service::Probe, Bytes::new()));
         let second = async {
             sleep(STEP).await;
+            let sent = Instant::now();
             let has_answered = network.call(&to, Service::Detour, Bytes::new()).await.is_ok();
+            // On a full link, the kernel holds a packet back until its connection's last one has passed the queue. That is so each way.
+            let lead = self.env.stretch(STEP) + sent.elapsed() * 2;
             for _ in 0..TICKS {
-                sleep(self.env.stretch(STEP) / TICKS).await;
+                sleep(lead / TICKS).await;
             }
             has_answered
         };

@@ -92,8 +92,9 @@ impl<'a> Planner<'a> {
         };
         // The gauge lags a step by seconds, in which a first split would only get dearer. Later ones often follow a backlog.
         let allowance = if shard.range.is_whole() { 1 } else { self.allowance(owner, policy) };
+        let is_vain = self.loads.was_split_in_vain(self.catalog.database(shard.database)?);
         let all = [
-            (self.cost(shard, work, policy), most_work, allowance, true),
+            (if is_vain { work } else { self.cost(shard, work, policy) }, most_work, allowance, true),
             (new_series, policy.series_limit(), 1, true),
             size(load.series(), most_series),
             size(load.stored_bytes, most_bytes),
@@ -115,15 +116,12 @@ impl<'a> Planner<'a> {
 
     /// What some of a shard's work counts for against [`Policy::floor`].
     fn cost(&self, shard: &Shard, work: u64, policy: Policy) -> u64 {
-        let (dearness, database) = (self.loads.dearness(shard), self.catalog.database(shard.database));
-        if policy.config.split_above.is_some()
-            || dearness == 1.0
-            || database.is_some_and(|it| self.loads.was_split_in_vain(it))
-        {
+        let dearness = self.loads.dearness(shard);
+        if policy.config.split_above.is_some() || dearness == 1.0 {
             return work;
         }
         // An owner may be full of work that no move changes. So its shards are cut no finer than is needed to use every home.
-        let all = database.map_or(&[][..], |it| it.shards());
+        let all = self.catalog.database(shard.database).map_or(&[][..], |it| it.shards());
         let whole = all.iter().filter_map(|it| self.loads.of(it)).map(Load::work).sum::<u64>().max(1);
         let most = (policy.limit() * self.members.len() as u64) as f64 / whole as f64;
         (work as f64 * dearness.min(most).max(1.0)) as u64

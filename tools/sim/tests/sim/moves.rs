@@ -5,10 +5,10 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use windlass_base::TableId;
 use windlass_catalog::{Change, Position};
-use windlass_sim::Sim;
 use windlass_sim::history::Place;
 use windlass_sim::world::Moment::{After, Before};
 use windlass_sim::world::{NodeId, Step};
+use windlass_sim::{NEW_LEVEL, Sim};
 
 use crate::{A, ADMIN, B, RECEIVER, SAVED, STREAM, Stage, TABLE, WRITER, play, settle};
 
@@ -255,5 +255,22 @@ fn a_lower_epoch_never_claims_over_a_higher() {
         it.flush(RECEIVER).await;
         it.save(ADMIN, 1).await;
         it.look().await;
+    });
+}
+
+#[test]
+fn a_node_that_wakes_is_not_ready_before_it_has_read_its_eviction() {
+    play(async |sim| {
+        sim.start_cluster(3, NEW_LEVEL).await;
+        let (instance, name) = (sim.instance(2), Sim::name(2));
+        let first = sim.catalog().member_named(&name).unwrap().incarnation;
+        instance.process.pause();
+        sim.until(|| sim.catalog().has_departed(first)).await;
+        sleep(Duration::from_secs(2)).await;
+        instance.process.resume();
+        while !instance.node.is_ready() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_ne!(instance.node.session().unwrap().incarnation, first);
     });
 }

@@ -142,3 +142,16 @@ fn no_timeout_moves_a_shard_that_is_neither_flushed_nor_followed() {
         });
     }
 }
+
+#[test]
+fn a_next_owner_that_never_catches_up_is_passed_over() {
+    for stuck in [0, 1] {
+        under_load(NEW_LEVEL, async |sim| {
+            let _segments = sim.world.trap(2, Moment::Before, Step::Put, "shard/");
+            let _manifests = sim.world.trap(stuck, Moment::Before, Step::Get, "manifest");
+            cordon(sim, 2).await;
+            let lag = lag_of(sim, sim.until(|| owned(sim, 2) == 0)).await;
+            assert!(lag <= A_MOMENT && owned(sim, stuck) == 1, "{lag:?}");
+        });
+    }
+}
