@@ -329,7 +329,8 @@ impl Loads {
     /// Takes in a survey. A shard with `limit` of work should by itself just fill its owner.
     pub fn absorb(&mut self, catalog: &Catalog, Survey { at, is_round, answers }: Survey, limit: u64) {
         self.inherit(catalog, at);
-        self.strains.retain(|&member, _| catalog.member(member).is_some() && !catalog.is_sidelined(member));
+        self.strains.retain(|&member, _| catalog.member(member).is_some());
+        catalog.sidelined().for_each(|it| self.strains.entry(it.0).or_default().note_sidelined());
         self.unsettled.retain(|_, since| at < *since + SETTLING_TIME);
         // Each member's work that has come or gone, and all that it has or had.
         let mut works = HashMap::<Incarnation, (u64, u64)>::default();

@@ -128,7 +128,7 @@ impl Steward {
             let present = catalog.members().filter(|it| !catalog.is_set_aside(it));
             let now: Vec<_> = present.map(|member| member.incarnation).collect();
             if now != members {
-                // One that has come gets no shard until it has been surveyed.
+                // A newcomer may be due some shards, and one that was sidelined gets none until it has answered.
                 if now.iter().any(|it| !members.contains(it)) {
                     look_due = Some(Instant::now());
                 }

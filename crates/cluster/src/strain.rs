@@ -83,6 +83,8 @@ pub(crate) struct Strain {
     pub crawls: bool,
     /// `None` once it has missed a round.
     pub heard_at: Option<Instant>,
+    /// It has not answered since it missed a round or was sidelined.
+    is_silent: bool,
     /// When it last failed to catch up with shards that it was to get, if that was lately.
     pub lagged_at: Option<Instant>,
 }
@@ -93,7 +95,7 @@ impl Strain {
         report.inspect(|report| self.choke.note(report, usual, is_round));
         if is_round || report.is_some() {
             self.running = report.and_then(|it| it.running);
-            self.heard_at = report.map(|_| at);
+            (self.heard_at, self.is_silent) = (report.map(|_| at), report.is_none());
         }
         let running = self.running.unwrap_or_default();
         if is_round {
@@ -107,6 +109,12 @@ impl Strain {
             self.rounds[0].is_troubled = self.is_troubled();
         }
         self.lagged_at.take_if(|then| at >= *then + REMEMBERED);
+    }
+
+    /// It is not surveyed meanwhile, and may come back in any state.
+    pub fn note_sidelined(&mut self) {
+        self.rounds.clear();
+        (self.running, self.heard_at, self.is_silent) = (None, None, true);
     }
 
     pub fn cores(&self) -> Option<f64> {
@@ -148,8 +156,7 @@ impl Strain {
 
     /// Whether more work would only wait there.
     pub fn is_troubled(&self) -> bool {
-        let has_missed_round = self.heard_at.is_none() && !self.rounds.is_empty();
-        self.is_full() || self.choke.is_slow || self.crawls || has_missed_round
+        self.is_full() || self.choke.is_slow || self.crawls || self.is_silent
     }
 
     pub fn has_long_been_troubled(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Taking shards back to a node that has returned.
 //!
 //! A node is at its slowest when it has just been given shards: its caches are cold, and its peers have yet to connect. So a load
-//! that is a good part of what it can carry comes in several waves, each once a survey has found it at ease.
+//! that is a good part of what it can carry comes in several waves, each once the last has left it at ease.
 //! No wave is forced on it. If it stays troubled, or never catches up, the rest get other homes.
 
 use std::cmp::Reverse;
@@ -97,10 +97,9 @@ impl<'a> Planner<'a> {
     pub fn homecoming(&self, policy: Policy, arrivals: &Arrivals, busy: &HashSet<ShardId>) -> Vec<Wave> {
         let mut due = self.due(busy);
         due.retain(|&home, shards| {
-            let is_due = |heard| {
-                arrivals.0.get(&home).is_none_or(|ended| ended.is_some_and(|at| heard >= at + SETTLING_TIME))
-            };
-            self.loads.heard_at(home).is_some_and(is_due) && !self.is_worse(home, shards, Strain::is_troubled)
+            let is_due = |ended| self.loads.heard_at(home) >= Some(ended + SETTLING_TIME);
+            arrivals.0.get(&home).is_none_or(|ended| ended.is_some_and(is_due))
+                && !self.is_worse(home, shards, Strain::is_troubled)
         });
         let wave = |(home, mut shards): (Incarnation, Vec<&Arc<Shard>>)| {
             shards.sort_by_key(|shard| Reverse(self.loads.weight(shard)));
