@@ -107,6 +107,7 @@ async fn restore(
 ) -> Result<(&'static str, Sequence), String> {
     // Only a fault keeps a change out of every cut for a second, or a cut on its way for as long and until after `time`.
     // The store's dates are whole seconds, so nobody can tell how long after.
+    let next_cut = cuts.iter().map(|it| it.1).find(|&stored| stored > time);
     let was_held_up = move |before: i64| {
         let owed = before - 1_000_000_000 + SEEN_WITHIN..time - SEEN_WITHIN;
         let was_on_its_way = |&(cut, stored): &(Cut, i64)| {
@@ -126,6 +127,13 @@ async fn restore(
                 if before < time && time < after && was_held_up(before) =>
             {
                 prepare(after).await
+            }
+            // So must the end of a lull in which a writer has died, if that went on for over a second.
+            Err(why) if why.to_string().contains("a writer had just died") => {
+                match next_cut.filter(|&stored| stored > time + 1_000_000_000) {
+                    Some(stored) => prepare(stored).await,
+                    None => Err(why),
+                }
             }
             prepared => prepared,
         };
