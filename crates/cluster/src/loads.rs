@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_base::{Epoch, HashMap, Incarnation, ShardId};
+use windlass_base::{Epoch, HashMap, HashSet, Incarnation, ShardId};
 use windlass_catalog::{Catalog, Database, Member, Shard};
 use windlass_shard::{POINTS_PER_SCAN, Profile, Samples};
 
@@ -92,6 +92,10 @@ struct Known {
     load: Load,
     /// At least 1.
     dearness: f64,
+    /// The share of its owner's time that each point a second of that member's work has last taken.
+    cost: Option<f64>,
+    /// For the piece of a dear shard that has stayed with its owner.
+    split: Option<Split>,
     owner: Option<Incarnation>,
     epoch: Epoch,
     /// How many rounds have found it under that epoch.
@@ -100,10 +104,35 @@ struct Known {
     history: VecDeque<u64>,
 }
 
+/// Whether a split has relieved its owner. If every request has lines for every piece, each costs what the whole did.
+struct Split {
+    cost_before: f64,
+    pieces: usize,
+    is_vain: bool,
+}
+
+impl Split {
+    /// It is in vain once it saves under half of what it should, and until it saves three quarters.
+    fn judge(&mut self, cost: f64) {
+        let share = (self.pieces as f64).recip();
+        let saved = (1.0 - share * cost / self.cost_before) / (1.0 - share);
+        self.is_vain = saved < if self.is_vain { 0.75 } else { 0.5 };
+    }
+}
+
 impl Known {
     fn new(shard: &Shard) -> Self {
         let (load, history) = Default::default();
-        Self { load, dearness: 1.0, owner: shard.owner, epoch: shard.epoch, rounds: 0, history }
+        Self {
+            load,
+            dearness: 1.0,
+            cost: None,
+            split: None,
+            owner: shard.owner,
+            epoch: shard.epoch,
+            rounds: 0,
+            history,
+        }
     }
 
     fn note(&mut self, mut load: Load, is_round: bool) {
@@ -154,6 +183,12 @@ impl Loads {
         self.shards.get(&shard.id).map_or(1.0, |it| it.dearness)
     }
 
+    /// Whether a database's last split has not relieved its owner.
+    pub fn was_split_in_vain(&self, database: &Database) -> bool {
+        let mut known = database.shards().iter().filter_map(|it| self.shards.get(&it.id));
+        known.any(|it| it.split.as_ref().is_some_and(|it| it.is_vain))
+    }
+
     /// The most work that it has had lately, once it has been watched for long enough.
     pub fn recent_peak(&self, shard: &Shard) -> Option<u64> {
         let history = &self.shards.get(&shard.id)?.history;
@@ -167,8 +202,7 @@ impl Loads {
 
     /// Whether its owner has had it for a while, and has time to spare.
     pub fn is_calm(&self, shard: &Shard) -> bool {
-        let is_busy = |owner| self.finds(owner, Strain::is_pressed) || self.finds(owner, Strain::is_full);
-        self.is_settled(shard) && !shard.owner.is_some_and(is_busy)
+        self.is_settled(shard) && shard.owner.is_some_and(|it| self.level(it) < IDLE)
     }
 
     /// Whether every shard with `busy` work has had about as much for a while. Moves that follow a burst would soon be undone.
@@ -208,9 +242,29 @@ impl Loads {
         self.strains.get(&member).map_or(0.0, Strain::level)
     }
 
-    /// Whether its last report was no earlier than `since`, and showed it neither full nor slow.
-    pub fn has_found_at_ease(&self, member: Incarnation, since: Instant) -> bool {
-        self.strains.get(&member).is_some_and(|it| it.heard_at >= Some(since) && !it.is_troubled())
+    /// When it last answered, unless it has since missed a round or been sidelined.
+    pub fn heard_at(&self, member: Incarnation) -> Option<Instant> {
+        self.strains.get(&member)?.heard_at
+    }
+
+    /// It has failed to catch up with shards that it was to get, and is passed over for a while.
+    pub fn note_lag(&mut self, member: Incarnation, now: Instant) {
+        self.strains.entry(member).or_default().lagged_at = Some(now);
+    }
+
+    pub fn lagged_at(&self, member: Incarnation) -> Option<Instant> {
+        self.strains.get(&member)?.lagged_at
+    }
+
+    /// Those of the middle member, or of the larger of two.
+    pub fn usual_cores(&self) -> Option<f64> {
+        self.median(Strain::cores)
+    }
+
+    fn median(&self, of: fn(&Strain) -> Option<f64>) -> Option<f64> {
+        let mut all = Vec::from_iter(self.strains.values().filter_map(of));
+        all.sort_by(f64::total_cmp);
+        all.get(all.len() / 2).copied()
     }
 
     /// How many homes the owners' load would fill.
@@ -252,12 +306,16 @@ impl Loads {
     /// Shares the load of shards that are gone among their heirs, whose own meters have yet to settle.
     pub fn inherit(&mut self, catalog: &Catalog, now: Instant) {
         let gone: Vec<_> = self.shards.extract_if(|&id, _| catalog.shard(id).is_none()).collect();
-        for (id, Known { load, dearness, owner, .. }) in gone {
+        for (id, Known { load, dearness, cost, owner, .. }) in gone {
             let heirs: Vec<_> = catalog.heirs_of(id).collect();
             for heir in &heirs {
                 self.unsettled.extend(owner.into_iter().chain(heir.owner).map(|member| (member, now)));
                 let known = self.shards.entry(heir.id).or_insert_with(|| Known::new(heir));
                 known.dearness = known.dearness.max(dearness);
+                if dearness > 1.0 && heirs.len() > 1 && heir.owner == owner {
+                    let split = |cost_before| Split { cost_before, pieces: heirs.len(), is_vain: false };
+                    known.split = cost.filter(|&it| it > 0.0).map(split);
+                }
                 known.load.points_per_second += load.points_per_second / heirs.len() as u64;
                 known.load.scans_per_second += load.scans_per_second / heirs.len() as u64;
                 if let Some(profile) = &load.profile {
@@ -272,6 +330,7 @@ impl Loads {
     pub fn absorb(&mut self, catalog: &Catalog, Survey { at, is_round, answers }: Survey, limit: u64) {
         self.inherit(catalog, at);
         self.strains.retain(|&member, _| catalog.member(member).is_some());
+        catalog.sidelined().for_each(|it| self.strains.entry(it.0).or_default().note_sidelined());
         self.unsettled.retain(|_, since| at < *since + SETTLING_TIME);
         // Each member's work that has come or gone, and all that it has or had.
         let mut works = HashMap::<Incarnation, (u64, u64)>::default();
@@ -302,6 +361,8 @@ impl Loads {
                 }
             }
         }
+        let usual = self.median(Strain::pace).unwrap_or(0.0);
+        self.strains.values_mut().for_each(|it| it.compare_pace(usual));
         self.price(catalog, &answered, limit, is_round);
     }
 
@@ -313,17 +374,25 @@ impl Loads {
         let has_room = homes.iter().filter(|&&level| level < IDLE).count() * 2 >= homes.len();
         let mut works = HashMap::<_, u64>::default();
         self.shards.values().for_each(|it| *works.entry(it.owner).or_default() += it.load.work());
-        let judged = members.iter().filter(|it| idlest < FULL && !self.unsettled.contains_key(it));
+        let judged = members
+            .iter()
+            .filter(|it| idlest < FULL && !self.unsettled.contains_key(it) && !self.strains[it].crawls);
         let levels: HashMap<_, _> = judged.filter_map(|it| Some((Some(*it), level(it)?))).collect();
-        for known in self.shards.values_mut() {
+        let in_vain = catalog.databases().filter(|it| self.was_split_in_vain(it));
+        let in_vain = HashSet::from_iter(in_vain.flat_map(|it| it.shards()).map(|it| it.id));
+        for (id, known) in &mut self.shards {
             let Some(&level) = levels.get(&known.owner) else { continue };
             let seen = (level - idlest) / (FULL - idlest) * limit as f64 / works[&known.owner].max(1) as f64;
             // Others' cores can be busy, and still have room for what one link does not carry.
             let is_choked = known.owner.is_some_and(|it| self.strains[&it].is_choked());
+            // A split does divide what a link carries. And later the traffic may be another.
+            known.cost = (!is_choked).then(|| level / works[&known.owner].max(1) as f64);
+            known.split.take_if(|it| is_choked || !it.is_vain && known.history.len() == COOLING_ROUNDS);
+            known.split.iter_mut().zip(known.cost).for_each(|(split, cost)| split.judge(cost));
             let dearness = match (level >= FULL, is_round) {
                 (true, _) if !has_room && !is_choked => known.dearness,
-                (true, true) => seen.max(known.dearness * RISE),
-                (true, false) => seen.max(known.dearness),
+                (true, true) if !in_vain.contains(id) => seen.max(known.dearness * RISE),
+                (true, _) => seen.max(known.dearness),
                 (false, true) => seen.clamp(known.dearness * FALL, known.dearness),
                 (false, false) => known.dearness,
             };

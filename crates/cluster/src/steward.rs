@@ -51,8 +51,8 @@ pub(crate) struct Steward {
 /// The work that goes on beside the surveys, since it waits for flushes.
 struct Beside {
     queue: Mutex<Queue>,
-    /// A survey has led to moves.
-    queued: Notify,
+    /// A survey has ended, or has led to moves.
+    surveyed: Notify,
     being_cut: Mutex<HashSet<ShardId>>,
     cuts: mpsc::UnboundedSender<(Change, Urgency)>,
 }
@@ -78,8 +78,8 @@ impl Steward {
 
     async fn act(&self, succeeds_another: bool, surges: &Notify) {
         let (cuts, planned) = mpsc::unbounded();
-        let beside =
-            Beside { queue: Mutex::default(), queued: Notify::new(), being_cut: Mutex::default(), cuts };
+        let (queue, surveyed, being_cut) = Default::default();
+        let beside = Beside { queue, surveyed, being_cut, cuts };
         futures::join!(
             self.make_cuts(planned, &beside),
             self.beat(),
@@ -128,10 +128,8 @@ impl Steward {
             let present = catalog.members().filter(|it| !catalog.is_set_aside(it));
             let now: Vec<_> = present.map(|member| member.incarnation).collect();
             if now != members {
-                // A node that comes back has its shards waiting, so only a newcomer is worth a survey.
-                let homes: HashSet<_> = catalog.shards().map(|shard| &shard.home).collect();
-                if catalog.members().any(|it| !members.contains(&it.incarnation) && !homes.contains(&it.name))
-                {
+                // A newcomer may be due some shards, and one that was sidelined gets none until it has answered.
+                if now.iter().any(|it| !members.contains(it)) {
                     look_due = Some(Instant::now());
                 }
                 (members, members_since) = (now, Instant::now());
@@ -144,6 +142,7 @@ impl Steward {
                     round_due = looked_at + interval;
                 }
                 self.survey(&mut turn, is_round).await;
+                beside.surveyed.notify_one();
                 let scope = match absences_are_lasting {
                     _ if Instant::now() < loads_known => Scope::Learning,
                     true => Scope::Free,
@@ -173,7 +172,7 @@ impl Steward {
         if !self.node.config.chooses_homes {
             return false;
         }
-        self.demand.lock().falls.take_from(&catalog, Instant::now());
+        self.demand.lock().falls.take_from(&catalog, &self.loads.lock(), Instant::now());
         let plan = self.demand.lock().plan(&catalog, self.policy(), absences_are_lasting);
         let differs = !plan.names.is_empty() && catalog.home_plan().as_ref() != Some(&plan);
         if differs {
@@ -208,7 +207,8 @@ impl Steward {
     }
 
     fn policy(&self) -> Policy {
-        self.node.policy(&self.env)
+        let own = self.node.policy(&self.env);
+        Policy { cores: self.loads.lock().usual_cores().unwrap_or(own.cores), ..own }
     }
 
     /// Does what the planner says. Returns how soon to look again, if before the next round.
@@ -224,7 +224,7 @@ impl Steward {
         let step = Planner::new(&catalog, &self.loads.lock()).next(policy, &schemas, scope);
         let balance = |moves, urgency| {
             beside.queue.lock().add(&catalog, moves, Cause::Balance(urgency));
-            beside.queued.notify_one();
+            beside.surveyed.notify_one();
         };
         // Loads that are about to change are no ground for a plan. But a member that needs relief waits for no other's move.
         let is_in_flux = |urgency| {
@@ -249,7 +249,7 @@ impl Steward {
             Step::Merge(changes) => {
                 let (moves, merges): (_, Vec<_>) =
                     changes.into_iter().partition(|it| matches!(it, Change::Assign { .. }));
-                if self.flush(&catalog, &merges).await
+                if self.flush(&catalog, &merges, Urgency::Tidying).await
                     && self.commit(merges, "merging shards that have cooled").await
                 {
                     balance(moves, Urgency::Tidying);
@@ -281,7 +281,7 @@ impl Steward {
     /// Without a flush, each piece would read every slot since the last one from the store.
     async fn cut(&self, cut: Change, urgency: Urgency, beside: &Beside) {
         let (shards, cut) = (taken(&cut), vec![cut]);
-        if self.flush(&self.log.current(), &cut).await || urgency == Urgency::Relief {
+        if self.flush(&self.log.current(), &cut, urgency).await {
             self.commit(cut, "splitting a hot shard, or giving a new database its tag").await;
             self.loads.lock().inherit(&self.log.current(), Instant::now());
         }

@@ -92,8 +92,9 @@ impl<'a> Planner<'a> {
         };
         // The gauge lags a step by seconds, in which a first split would only get dearer. Later ones often follow a backlog.
         let allowance = if shard.range.is_whole() { 1 } else { self.allowance(owner, policy) };
+        let is_vain = self.loads.was_split_in_vain(self.catalog.database(shard.database)?);
         let all = [
-            (self.cost(shard, work, policy), most_work, allowance, true),
+            (if is_vain { work } else { self.cost(shard, work, policy) }, most_work, allowance, true),
             (new_series, policy.series_limit(), 1, true),
             size(load.series(), most_series),
             size(load.stored_bytes, most_bytes),
