@@ -191,9 +191,10 @@ mod tests {
     #[test]
     fn a_request_waits_for_company_only_where_it_can_expect_some_and_for_the_linger_at_most() {
         let (quiet, busy) = (under_random_traffic(0.1), under_random_traffic(2.0));
-        assert!(quiet.1 < MS && quiet.2 <= 40 * MS, "{quiet:?}");
-        // Each put has its first request and two more.
-        assert!(busy.0 < 3600 && busy.2 <= 40 * MS, "{busy:?}");
+        // One in ten comes within the linger of a put, and waits for half of it.
+        assert!(quiet.1 < 2 * MS && quiet.2 <= 40 * MS, "{quiet:?}");
+        // Puts that were only the linger apart would be 4,680 at least.
+        assert!(busy.0 < 4100 && busy.2 <= 40 * MS, "{busy:?}");
     }
 
     #[test]
