@@ -213,6 +213,13 @@ impl Chain {
         News { sequence: self.sequence(), entries: applied.recent.after(have, bytes) }
     }
 
+    /// [`Self::news`] that stops before the first entry which is still being pushed to everybody.
+    pub fn news_without_pushed(&self, have: Sequence) -> News {
+        let (mut news, spreading) = (self.news(have), self.applied.lock().recent.spreading_after(have));
+        spreading.inspect(|first| news.entries.truncate((first.0 - have.0 - 1) as usize));
+        news
+    }
+
     /// An entry as this node read it, if it is recent or not in the checkpoint yet.
     pub fn copy_of(&self, sequence: Sequence) -> Option<Entry> {
         let recent = self.applied.lock().recent.get(sequence).cloned();

@@ -3,15 +3,16 @@
 //! Every log runs this, and any may be asked to commit. Two doing so at once are slow but safe, since only
 //! one put of an entry can win.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use windlass_base::metrics::{Counter, Histogram};
-use windlass_base::{HashMap, HashSet, Sequence};
+use windlass_base::{HashMap, HashSet, Sequence, Task};
 use windlass_blob::Created;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Author, Catalog, Change, Draft, Entry, Intent, Part, PartState, Verdict};
@@ -20,7 +21,7 @@ use crate::inbox::{BATCH_LIFETIME, Waiting};
 use crate::message::{Ask, Batch, Header, Outcome, Reply, Role};
 use crate::replica::Replica;
 use crate::stored::{decode_entry, entry_key};
-use crate::{LogError, wish};
+use crate::{LogError, bulk, wish};
 
 /// An entry takes no further batch once it is this large.
 const ENTRY_BYTES: usize = 1 << 20;
@@ -72,8 +73,16 @@ impl Replica {
         // its place first, or its sender's next one would overtake it and have it sent back.
         let ((_warm, cold), loading) = (self.pin_tables(&batch.intents), Arc::new(()));
         let (answer, answered) = oneshot::channel();
-        let waiting =
-            Waiting { batch, seen, arrived: Instant::now(), loading: Arc::downgrade(&loading), answer };
+        let bulk_bytes =
+            bulk::schema_bytes(&batch.intents).filter(|&it| wishes && bulk::is_bulk(it)).unwrap_or(0);
+        let waiting = Waiting {
+            batch,
+            seen,
+            bulk_bytes,
+            arrived: Instant::now(),
+            loading: Arc::downgrade(&loading),
+            answer,
+        };
         self.inbox.admit(waiting);
         let _room = self.lists.for_batch(self.unloaded_lists(&cold).into_iter()).await;
         let _loaded = self.prefetch(cold).await;
@@ -116,6 +125,7 @@ pub(crate) async fn commit_batches(replica: Arc<Replica>) {
         gap_at: Instant::now(),
         next_entry: Instant::now(),
         paid_until: Instant::now(),
+        spreading: Weak::new(),
         puts: metrics.counter("catalog_puts", "Catalog entries that this node tried to put"),
         commits: metrics.counter("catalog_commits", "Catalog entries that this node put"),
         drafting: metrics.seconds("catalog_draft_seconds", "Time to judge the intents of one entry"),
@@ -125,7 +135,11 @@ pub(crate) async fn commit_batches(replica: Arc<Replica>) {
         // Before the pause too, so that after a hand-over the senders hear at once that they must go elsewhere.
         committer.gather(&replica.chain.current());
         if committer.batches.is_empty() {
-            replica.inbox.wake.notified().await;
+            match committer.is_spreading() {
+                // Wishes that wait for it are sent back when their time is up, or their senders would take this node for dead.
+                true => _ = timeout(RETRY_AFTER, replica.inbox.wake.notified()).await,
+                false => replica.inbox.wake.notified().await,
+            }
             continue;
         }
         if committer.next_entry > Instant::now() {
@@ -140,13 +154,15 @@ pub(crate) async fn commit_batches(replica: Arc<Replica>) {
 }
 
 struct Committer<'a> {
-    replica: &'a Replica,
+    replica: &'a Arc<Replica>,
     /// Taken from the inbox and not yet answered, oldest first.
     batches: Vec<Waiting>,
     gap_at: Instant,
     next_entry: Instant,
     /// When the entries so far would have ended at the sustained pace.
     paid_until: Instant,
+    /// Alive while the last large entry has its share of the links.
+    spreading: Weak<()>,
     puts: Counter,
     commits: Counter,
     drafting: Histogram,
@@ -168,9 +184,28 @@ enum Lack {
 }
 
 impl Committer<'_> {
+    fn is_spreading(&self) -> bool {
+        self.spreading.strong_count() > 0
+    }
+
+    /// Takes no wishes in bulk until most of an entry's pushes are answered, and for as long again. So new schema has half of a
+    /// link at most, and no member falls far behind.
+    fn leave_room_after(&mut self, pushes: Vec<Task<()>>) {
+        let (spreading, replica, began) = (Arc::new(()), self.replica.clone(), Instant::now());
+        self.spreading = Arc::downgrade(&spreading);
+        self.replica.env.spawn(async move {
+            let most = pushes.len().div_ceil(2);
+            FuturesUnordered::from_iter(pushes).take(most).count().await;
+            sleep(began.elapsed()).await;
+            drop(spreading);
+            replica.inbox.wake.notify_one();
+        });
+    }
+
     /// Takes the batches that are ready, and sends back those that are stale. Returns whether we have the role.
     fn gather(&mut self, base: &Catalog) -> bool {
-        self.replica.inbox.take_ready(&mut self.batches);
+        let bulk_bytes = if self.is_spreading() { 0 } else { ENTRY_BYTES };
+        self.replica.inbox.take_ready(&mut self.batches, bulk_bytes);
         let coordinating = base.coordinator().is_some() && base.coordinator() == self.replica.chain.me();
         self.batches.retain(|Waiting { batch: Batch { header, .. }, arrived, .. }| {
             let ours = header.term == base.term() && (coordinating || header.role != Role::Coordinator);
@@ -353,7 +388,10 @@ impl Committer<'_> {
         let _ = replica.chain.accept(entry.clone());
         let answered: Vec<_> =
             self.batches[..judged].iter().filter_map(|it| it.batch.header.sender).collect();
-        let pushes = replica.announce(&entry, &answered);
+        let (pushes, large) = replica.announce(&entry, &answered);
+        if !large.is_empty() {
+            self.leave_room_after(large);
+        }
         self.putting.observe(began.elapsed().as_secs_f64());
         self.pace(
             began,

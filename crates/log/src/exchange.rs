@@ -70,8 +70,8 @@ impl Replica {
             have,
         };
         let request = match lane {
-            Lane::Wishes if route.gathers => Request::Gather { have, wishes: asks },
-            Lane::Wishes => Request::Grant { header, wishes: asks },
+            Lane::Wishes | Lane::Bulk if route.gathers => Request::Gather { have, wishes: asks },
+            Lane::Wishes | Lane::Bulk => Request::Grant { header, wishes: asks },
             Lane::Orders | Lane::OwnRelease => {
                 let decode = |ask: &Ask| Intent::decode(&ask.intent).expect("this node encoded it");
                 Request::Commit(Batch { header, intents: asks.iter().map(decode).collect() })
@@ -82,7 +82,7 @@ impl Replica {
             Reply::Judged { refusals, news } => {
                 Some((refusals.into_iter().map(Outcome::from).collect(), news))
             }
-            Reply::Outcomes { outcomes, news } if lane == Lane::Wishes => Some((outcomes, news)),
+            Reply::Outcomes { outcomes, news } if lane.has_wishes() => Some((outcomes, news)),
             Reply::Busy => return Err(self.shed()),
             Reply::Again(news) => self.learn(news).await.map(|_| None)?,
             Reply::Outcomes { .. } | Reply::Promised { .. } | Reply::Gone => {
@@ -143,7 +143,7 @@ impl Replica {
                 // So that an entry which we merely lacked is not taken for a sign of life afterwards.
                 self.tail.request();
                 // This also shows that it reaches the store.
-                self.ask_relay(&address).await
+                self.hear_from(&address).await.map(drop)
             };
             match timeout(patience, question).await {
                 Ok(Some(())) => self.outbox.hearing.note(member),

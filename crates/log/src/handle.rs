@@ -25,8 +25,8 @@ use crate::repair::likely_holders;
 use crate::replica::Replica;
 use crate::stored::entry_key;
 use crate::{
-    CommitError, Halt, LogConfig, LogError, base, checkpoint, coordinator, history, open, order, outbox,
-    repair, tail,
+    CommitError, Halt, LogConfig, LogError, base, bulk, checkpoint, coordinator, history, open, order,
+    outbox, repair, tail,
 };
 
 /// How long a member may take to say how far its log goes. A join does not depend on the answer.
@@ -59,7 +59,7 @@ impl Log {
         let replica = Arc::new(open::open(env, bucket, network, config).await?);
         replica.chain.identity.may_commit.store(true, SeqCst);
         replica.follow();
-        for lane in [Lane::Orders, Lane::Wishes, Lane::OwnRelease] {
+        for lane in Lane::ALL {
             replica.spawn(outbox::send_batches(replica.clone(), lane));
         }
         replica.spawn(coordinator::commit_batches(replica.clone()));
@@ -421,9 +421,13 @@ impl Log {
         }
         let mut verdicts: Vec<_> = intents.iter().map(|intent| intent.check_level(&catalog)).collect();
         self.0.refuse_past_limits(&intents, &mut verdicts).await?;
+        // The first makes the database, so that the others are wishes and stand in no order's way.
+        let is_bulk = bulk::schema_bytes(&intents).is_some_and(bulk::is_bulk);
+        let mut count = if is_bulk && self.0.wishes_for(&intents[..1]).is_none() { 1 } else { BATCH_INTENTS };
         let mut open = verdicts.iter_mut().zip(intents).filter(|(verdict, _)| verdict.is_ok());
         loop {
-            let (verdicts, batch): (Vec<_>, Vec<_>) = open.by_ref().take(BATCH_INTENTS).unzip();
+            let (verdicts, batch): (Vec<_>, Vec<_>) =
+                open.by_ref().take(std::mem::replace(&mut count, BATCH_INTENTS)).unzip();
             if batch.is_empty() {
                 break;
             }
@@ -441,7 +445,7 @@ impl Log {
         let Some(mut wishes) = self.0.wishes_for(&intents).filter(|_| is_plain) else { return Ok(false) };
         wishes.iter_mut().for_each(|wish| wish.seen = seen);
         let _lease = self.0.lease_list_for(&intents).await?;
-        Ok(self.0.enqueue(Lane::Wishes, wishes).await?.iter().all(|outcome| *outcome == Outcome::Granted))
+        Ok(self.0.wish(wishes, None).await?.iter().all(|outcome| *outcome == Outcome::Granted))
     }
 
     /// Says which members are thought dead, in place of those said before. Commits go round them at once.

@@ -41,6 +41,8 @@ pub(crate) struct Waiting {
     pub batch: Batch,
     /// For a batch of wishes, the entry that the asker of each had seen. They may be judged in any order.
     pub seen: Option<Vec<Sequence>>,
+    /// The bytes of its wishes, if they are in [bulk](crate::bulk).
+    pub bulk_bytes: usize,
     pub arrived: Instant,
     /// Alive while the tables that it needs are being loaded.
     pub loading: Weak<()>,
@@ -90,15 +92,20 @@ impl Inbox {
         }
     }
 
-    /// Moves out the batches whose tables are loaded, keeping each sender's in order.
-    pub fn take_ready(&self, ready: &mut Vec<Waiting>) {
+    /// Moves out the batches whose tables are loaded, keeping each sender's in order. Wishes in bulk go only until
+    /// `ready` has `bulk_bytes` of them.
+    pub fn take_ready(&self, ready: &mut Vec<Waiting>, bulk_bytes: usize) {
+        let mut taken: usize = ready.iter().map(|it| it.bulk_bytes).sum();
         let (Queue { batches, channels }, mut held_up) = (&mut *self.queue.lock(), HashSet::default());
         for waiting in std::mem::take(batches) {
             let Header { channel, number, .. } = waiting.batch.header;
-            let loading = waiting.loading.strong_count() > 0 && waiting.arrived.elapsed() <= BATCH_LIFETIME;
+            let is_wanted = waiting.arrived.elapsed() <= BATCH_LIFETIME;
+            let must_wait = is_wanted
+                && (waiting.loading.strong_count() > 0 || waiting.bulk_bytes > 0 && taken >= bulk_bytes);
             if waiting.seen.is_some() {
-                if loading { batches.push_back(waiting) } else { ready.push(waiting) }
-            } else if loading || held_up.contains(&channel) {
+                taken += if is_wanted && !must_wait { waiting.bulk_bytes } else { 0 };
+                if must_wait { batches.push_back(waiting) } else { ready.push(waiting) }
+            } else if must_wait || held_up.contains(&channel) {
                 held_up.insert(channel);
                 batches.push_back(waiting);
             } else {
@@ -120,10 +127,17 @@ mod tests {
             let (role, term, have) = (Role::Coordinator, Sequence(1), Sequence(1));
             let header = Header { to: None, term, role, sender: None, channel: 7, number, have };
             let (batch, answer) = (Batch { header, intents: Vec::new() }, oneshot::channel().0);
-            inbox.admit(Waiting { batch, seen: None, arrived: Instant::now(), loading: Weak::new(), answer });
+            inbox.admit(Waiting {
+                batch,
+                seen: None,
+                bulk_bytes: 0,
+                arrived: Instant::now(),
+                loading: Weak::new(),
+                answer,
+            });
         }
         let mut ready = Vec::new();
-        inbox.take_ready(&mut ready);
+        inbox.take_ready(&mut ready, 0);
         ready.iter().map(|waiting| waiting.batch.header.number).collect()
     }
 

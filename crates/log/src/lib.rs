@@ -27,6 +27,7 @@ mod audit;
 mod base;
 mod blocks;
 mod bookmark;
+mod bulk;
 mod chain;
 mod checkpoint;
 mod config;

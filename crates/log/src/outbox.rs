@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
 use windlass_base::metrics::Histogram;
 use windlass_base::{Env, HashMap, Level, Sequence};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Change, Database, Fate, Intent, Receipt, Refusal};
 
 use crate::LogError;
+use crate::bulk::{self, Credit};
 use crate::exchange::Hearing;
 use crate::message::{Ask, Outcome};
 use crate::replica::{PATIENCE, Replica};
@@ -46,16 +47,33 @@ pub(crate) enum Lane {
     Wishes,
     /// Like `Orders`, but only this node's release may judge them. See [`Replica::route_in`].
     OwnRelease,
+    /// Wishes for many tables or columns at once. See [`crate::bulk`].
+    Bulk,
 }
 
-struct Call {
-    asks: Vec<Ask>,
+impl Lane {
+    pub const ALL: [Self; 4] = [Self::Orders, Self::Wishes, Self::OwnRelease, Self::Bulk];
+
+    pub fn has_wishes(self) -> bool {
+        matches!(self, Self::Wishes | Self::Bulk)
+    }
+}
+
+/// What holds for all the asks of a call.
+#[derive(Clone, Default)]
+struct Terms {
     /// Of the asks that are signed.
     receipts: Vec<Receipt>,
     /// The highest level that an ask needs.
     level: Level,
     /// The database that the asks name, if they must not reach or create another of that name.
     within: Option<Arc<Database>>,
+}
+
+struct Call {
+    asks: Vec<Ask>,
+    terms: Terms,
+    _credit: Option<OwnedSemaphorePermit>,
     queued: Instant,
     answer: oneshot::Sender<Result<Vec<Outcome>, LogError>>,
 }
@@ -64,12 +82,12 @@ impl Call {
     /// The answer, if `catalog` shows that the call need not or must not be sent again.
     fn settled_by(&self, catalog: &Catalog) -> Option<Result<Vec<Outcome>, LogError>> {
         // The coordinator sends the call back if the name is given up after `catalog`.
-        if let Some(meant) = &self.within
+        if let Some(meant) = &self.terms.within
             && catalog.database_named(&meant.name).is_none_or(|named| named.id != meant.id)
         {
             return Some(Err(LogError::Unavailable("its database has been dropped".into())));
         }
-        let fates: Vec<_> = self.receipts.iter().map(|receipt| receipt.fate(catalog)).collect();
+        let fates: Vec<_> = self.terms.receipts.iter().map(|receipt| receipt.fate(catalog)).collect();
         if fates.contains(&Fate::Unknown) {
             return Some(Err(LogError::Unavailable("too many other changes have overtaken it".into())));
         }
@@ -78,14 +96,15 @@ impl Call {
             return Some(Ok(vec![Outcome::Granted; self.asks.len()]));
         }
         // The coordinator may by now be of a release that cannot read them.
-        (catalog.committed_level() < self.level)
+        (catalog.committed_level() < self.terms.level)
             .then(|| Err(LogError::Unavailable("the level has been lowered".into())))
     }
 }
 
 /// The intents that wait to be sent.
 pub(crate) struct Outbox {
-    lanes: [Queue; 3],
+    lanes: [Queue; Lane::ALL.len()],
+    credit: Credit,
     /// How many batches have been sent.
     pub sent: AtomicU64,
     pub hearing: Hearing,
@@ -95,7 +114,13 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn new(env: &Env) -> Self {
         let judging = env.metrics().seconds("catalog_verdict_seconds", "Time from an intent to its verdict");
-        Self { lanes: Default::default(), sent: AtomicU64::new(0), hearing: Hearing::default(), judging }
+        Self {
+            lanes: Default::default(),
+            credit: Credit::default(),
+            sent: AtomicU64::new(0),
+            hearing: Hearing::default(),
+            judging,
+        }
     }
 }
 
@@ -118,7 +143,7 @@ pub(crate) async fn send_batches(replica: Arc<Replica>, lane: Lane) {
     let queue = &replica.outbox.lanes[lane as usize];
     let mut receiver = queue.receiver.lock().take().expect("one task sends a lane's batches");
     let slots = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
-    let full = if lane == Lane::Wishes { BATCH_WISHES } else { BATCH_INTENTS };
+    let full = if lane.has_wishes() { BATCH_WISHES } else { BATCH_INTENTS };
     let mut next_send = Instant::now();
     while let Some(first) = receiver.recv().await {
         // Spread over the time that one takes, the batches keep every caller's wait short.
@@ -130,15 +155,14 @@ pub(crate) async fn send_batches(replica: Arc<Replica>, lane: Lane) {
         while count < full
             && let Some(call) = first.take().or_else(|| receiver.try_recv().ok())
         {
-            if lane == Lane::Wishes && call.queued.elapsed() > MAX_WISH_WAIT {
+            if lane.has_wishes() && call.queued.elapsed() > MAX_WISH_WAIT {
                 let _ = call.answer.send(Err(replica.shed()));
             } else {
                 count += call.asks.len();
                 calls.push(call);
             }
         }
-        let gatherers =
-            if lane == Lane::Wishes { replica.chain.current().members().len().isqrt() } else { 0 };
+        let gatherers = if lane.has_wishes() { replica.chain.current().members().len().isqrt() } else { 0 };
         let least = SPACING_PER_GATHERER * gatherers as u32;
         let spacing = (*queue.latency.lock() / BATCHES_PER_LATENCY).max(least).min(MAX_SPACING);
         next_send = Instant::now() + if count < full { spacing } else { Duration::ZERO };
@@ -163,7 +187,7 @@ impl Replica {
         let verdicts = |outcomes: Vec<Outcome>| outcomes.into_iter().map(Outcome::into_verdict).collect();
         let mut judged: Option<Vec<_>> = None;
         if let Some(wishes) = self.wishes_for(&intents) {
-            judged = verdicts(self.call(Lane::Wishes, wishes, Vec::new(), Level(0), within.cloned()).await?);
+            judged = verdicts(self.wish(wishes, within.cloned()).await?);
         }
         if judged.is_none() {
             let order = |intent: &Intent| Ask { seen: Sequence(0), intent: intent.encode().into() };
@@ -172,28 +196,55 @@ impl Replica {
             let asks = intents.iter().map(order).collect();
             let rows = intents.iter().flat_map(|intent| &intent.changes).filter_map(Change::gated_by);
             let level = rows.max().map_or(Level(0), |row| row.level());
-            judged = verdicts(self.call(lane, asks, receipts, level, within.cloned()).await?);
+            let terms = Terms { receipts, level, within: within.cloned() };
+            judged = verdicts(match bulk::schema_bytes(&intents).is_some_and(bulk::is_bulk) {
+                true => self.call_in_pieces(lane, asks, terms).await?,
+                false => self.call(lane, asks, terms, None).await?,
+            });
         }
         self.outbox.judging.observe(began.elapsed().as_secs_f64());
         Ok(judged.expect("only a wish can be outdated"))
     }
 
-    pub async fn enqueue(&self, lane: Lane, asks: Vec<Ask>) -> Result<Vec<Outcome>, LogError> {
-        self.call(lane, asks, Vec::new(), Level(0), None).await
+    pub async fn wish(
+        &self,
+        wishes: Vec<Ask>,
+        within: Option<Arc<Database>>,
+    ) -> Result<Vec<Outcome>, LogError> {
+        let terms = Terms { within, ..Terms::default() };
+        match bulk::is_bulk(bulk::bytes_of(&wishes)) {
+            true => self.call_in_pieces(Lane::Bulk, wishes, terms).await,
+            false => self.call(Lane::Wishes, wishes, terms, None).await,
+        }
+    }
+
+    async fn call_in_pieces(
+        &self,
+        lane: Lane,
+        asks: Vec<Ask>,
+        terms: Terms,
+    ) -> Result<Vec<Outcome>, LogError> {
+        let (mut outcomes, patience) = (Vec::new(), if lane.has_wishes() { MAX_WISH_WAIT } else { PATIENCE });
+        while let rest @ [_, ..] = &asks[outcomes.len()..] {
+            let members = self.chain.current().members().len();
+            let credit = self.outbox.credit.take(rest, self.config.cache_bytes, members);
+            let (count, credit) = timeout(patience, credit).await.map_err(|_| self.shed())?;
+            outcomes.extend(self.call(lane, rest[..count].to_vec(), terms.clone(), Some(credit)).await?);
+        }
+        Ok(outcomes)
     }
 
     async fn call(
         &self,
         lane: Lane,
         asks: Vec<Ask>,
-        receipts: Vec<Receipt>,
-        level: Level,
-        within: Option<Arc<Database>>,
+        terms: Terms,
+        credit: Option<OwnedSemaphorePermit>,
     ) -> Result<Vec<Outcome>, LogError> {
         let ((answer, answered), queued) = (oneshot::channel(), Instant::now());
         self.patiently(async {
             // The call is dropped unanswered only if the log stops, which `patiently` reports.
-            let call = Call { asks, receipts, level, within, queued, answer };
+            let call = Call { asks, terms, _credit: credit, queued, answer };
             let _ = self.outbox.lanes[lane as usize].calls.send(call).await;
             let Ok(result) = answered.await else { return std::future::pending().await };
             result
@@ -210,7 +261,7 @@ impl Replica {
     async fn send(&self, lane: Lane, mut calls: Vec<Call>) {
         let began = Instant::now();
         // The coordinator looks for dropped names before it judges a batch, so no drop may come before these in it.
-        calls.sort_by_key(|call| call.within.is_none());
+        calls.sort_by_key(|call| call.terms.within.is_none());
         let (outcomes, places) = loop {
             // What nobody waits for any more is not sent again.
             calls.retain(|call| !call.answer.is_closed());
@@ -245,7 +296,7 @@ fn merge<'a>(lane: Lane, asks: impl Iterator<Item = &'a Ask>) -> (Vec<Ask>, Vec<
     let (mut merged, mut known) = (Vec::<Ask>::new(), HashMap::<&Bytes, usize>::default());
     let place = |ask: &'a Ask| {
         let next = merged.len();
-        let place = if lane == Lane::Wishes { *known.entry(&ask.intent).or_insert(next) } else { next };
+        let place = if lane.has_wishes() { *known.entry(&ask.intent).or_insert(next) } else { next };
         match merged.get_mut(place) {
             // It is good if it is for the asker that saw most. The others look at the table again in any case.
             Some(equal) => equal.seen = equal.seen.max(ask.seen),

@@ -127,8 +127,7 @@ impl Replica {
         {
             return Route { to: None, role: Role::Guest, ..direct };
         }
-        let gatherer =
-            (lane == Lane::Wishes && direct.to.is_some()).then(|| self.gatherer(catalog)).flatten();
+        let gatherer = (lane.has_wishes() && direct.to.is_some()).then(|| self.gatherer(catalog)).flatten();
         gatherer.map_or(direct, |to| Route {
             to: Some(to),
             gathers: true,

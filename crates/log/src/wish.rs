@@ -15,7 +15,6 @@ use windlass_catalog::{Catalog, Change, Draft, Intent, Refusal, Verdict};
 use crate::LogError;
 use crate::handle::SIDE_NEWS_BYTES;
 use crate::message::{Ask, Reply};
-use crate::outbox::Lane;
 use crate::replica::Replica;
 
 impl Replica {
@@ -85,7 +84,7 @@ impl Replica {
         if self.chain.me().is_none() {
             return Reply::Gone;
         }
-        match self.enqueue(Lane::Wishes, wishes).await {
+        match self.wish(wishes, None).await {
             Ok(outcomes) => Reply::Outcomes { outcomes, news: self.chain.news_within(have, SIDE_NEWS_BYTES) },
             Err(LogError::Unavailable(_)) => Reply::Busy,
             Err(LogError::Halted(_)) => Reply::Gone,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use windlass_base::{SEAL_HEADER_BYTES, Sequence};
 use windlass_catalog::Entry;
 use windlass_catalog::wire::Wire;
@@ -15,6 +15,7 @@ use windlass_peer::{Address, Service};
 use super::relays::Plan;
 use crate::LogError;
 use crate::message::{News, Reply, Request};
+use crate::push::PUSH_TIMEOUT;
 use crate::replica::Replica;
 use crate::share::{Permit, peers_first};
 use crate::stored::{entry_key, read_entries, read_entry};
@@ -78,7 +79,7 @@ impl Replica {
     /// Answers a node for which this one is the relay.
     pub async fn relay(&self, request: Bytes) -> Bytes {
         let news = match Sequence::decode(&request) {
-            Ok(have) => self.fresh().await.ok().map(|_| self.chain.news(have)),
+            Ok(have) => self.fresh().await.ok().map(|_| self.news_for_asker(have)),
             Err(_) => None,
         };
         self.chain.unsent.count(news.encode())
@@ -210,16 +211,29 @@ impl Replica {
     }
 
     /// Succeeds once this node has what the relay found. Entries that the reply lacks come by push, if at all.
-    pub async fn ask_relay(&self, relay: &Address) -> Option<()> {
-        self.tail.from_relay.inc();
-        let reply =
-            self.network.call(relay, Service::Tail, self.chain.sequence().encode().into()).await.ok()?;
-        let sequence = self.hear(Option::<News>::decode(&reply).ok()??).ok()?;
-        if self.chain.sequence() < sequence && self.source_of_entries().is_some() {
-            return None;
+    async fn ask_relay(&self, relay: &Address) -> Option<()> {
+        let sequence = self.hear_from(relay).await?;
+        while let have = self.chain.sequence()
+            && have < sequence
+            && self.source_of_entries().is_some()
+        {
+            // The next is a large one, or the relay no longer has it. Small ones after it are not pushed.
+            timeout(PUSH_TIMEOUT, self.reach(have.next())).await.ok()?;
+            let _alone = self.tail.fetching.lock().await;
+            if self.chain.sequence() < sequence {
+                self.fetch(relay, sequence).await?;
+            }
         }
         self.reach(sequence).await;
         Some(())
+    }
+
+    /// Has a member read the tail, and returns how far that goes.
+    pub async fn hear_from(&self, member: &Address) -> Option<Sequence> {
+        self.tail.from_relay.inc();
+        let reply =
+            self.network.call(member, Service::Tail, self.chain.sequence().encode().into()).await.ok()?;
+        self.hear(Option::<News>::decode(&reply).ok()??).ok()
     }
 
     /// Takes the entries that a member has, once it has the entry `through`. That costs the store nothing.
@@ -236,7 +250,7 @@ impl Replica {
         if through > have {
             self.pushed_in_time(through).await;
         }
-        self.chain.live().map_or(Reply::Gone, |_| Reply::Again(self.chain.news(have)))
+        self.chain.live().map_or(Reply::Gone, |_| Reply::Again(self.news_for_asker(have)))
     }
 
     /// Whom to fetch entries from, if this node is not pushed them all.

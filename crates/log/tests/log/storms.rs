@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
-use windlass_base::{Env, HashMap};
-use windlass_catalog::Change;
+use tokio::time::{Instant, sleep, sleep_until};
+use windlass_base::{ColumnKind, Env, HashMap};
+use windlass_catalog::{Change, Intent};
 use windlass_log::{CommitError, Log, LogConfig, LogError};
 use windlass_peer::{Address, CallError, Handler, Network, Service};
 
@@ -18,6 +18,7 @@ use crate::fixture::{Cluster, Node, Speed, column, table};
 
 const MS: Duration = Duration::from_millis(1);
 const PUSH: u8 = 2;
+const BYTE_TIME: Duration = Duration::from_nanos(80);
 
 /// A call as it was sent.
 #[derive(Clone)]
@@ -33,6 +34,8 @@ struct Tap {
     calls: Mutex<Vec<Call>>,
     /// Makes each call to `Service::Log` that carries intents take a second.
     slow: AtomicBool,
+    /// Gives each node a link that sends a byte in [`BYTE_TIME`]. These are the times at which they are free.
+    links: Mutex<Option<HashMap<Address, Instant>>>,
 }
 
 struct Tapped(Arc<dyn Network>, Arc<Tap>);
@@ -52,7 +55,26 @@ impl Network for Tapped {
         let slow = self.1.slow.load(Relaxed) && call.carries(b"db");
         self.1.calls.lock().push(call);
         sleep(if slow { 1000 * MS } else { MS }).await;
-        self.0.call(to, service, request).await
+        self.1.send(self.address(), &request).await;
+        let reply = self.0.call(to, service, request).await?;
+        self.1.send(to, &reply).await;
+        Ok(reply)
+    }
+}
+
+impl Tap {
+    async fn send(&self, from: &Address, message: &[u8]) {
+        let sent = self.links.lock().as_mut().map(|links| {
+            let free = links.entry(from.clone()).or_insert_with(Instant::now);
+            *free = Instant::now().max(*free) + BYTE_TIME * message.len() as u32;
+            *free
+        });
+        OptionFuture::from(sent.map(sleep_until)).await;
+    }
+
+    fn longest_queue(&self) -> Duration {
+        let last = self.links.lock().iter().flat_map(HashMap::values).copied().max();
+        last.map_or(Duration::ZERO, |it| it.saturating_duration_since(Instant::now()))
     }
 }
 
@@ -184,6 +206,60 @@ async fn a_flood_of_wishes_is_shed_and_holds_up_no_order() {
     let granted = outcomes.iter().filter(|outcome| outcome.is_ok()).count();
     assert!((50..400).contains(&granted) && waited < 800 * MS, "{granted} granted, {waited:?}");
     assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(_) | Err(LogError::Unavailable(_)))));
+}
+
+/// Tables of 1,300 bytes each.
+fn tables(database: &str, count: usize) -> Vec<Intent> {
+    let columns = Vec::from_iter((0..60).map(|it| (format!("sensor_{it:03}_reading"), ColumnKind::Float)));
+    let table = |it| Change::EnsureTable {
+        database: database.into(),
+        table: format!("t{it}"),
+        columns: columns.clone(),
+    };
+    (0..count).map(|it| table(it).into()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn tables_in_bulk_fill_no_link_and_hold_up_no_new_column() {
+    let fleet = Fleet::start(30).await;
+    *fleet.tap.links.lock() = Some(HashMap::default());
+    let makers = fleet.nodes[10..18].iter().map(async |node| {
+        for round in 0..3 {
+            while node.commit_all(tables(&format!("{}_{round}", node.name), 200)).await.is_err() {}
+        }
+    });
+    let (mut slowest, mut longest_queue) = (Duration::ZERO, Duration::ZERO);
+    let others = async {
+        for index in 0.. {
+            let (node, began) = (&fleet.nodes[index % 30], Instant::now());
+            node.fresh().await.unwrap();
+            node.commit(column("t", &format!("c{index}"))).await.unwrap();
+            (slowest, longest_queue) =
+                (slowest.max(began.elapsed()), longest_queue.max(fleet.tap.longest_queue()));
+            sleep(20 * MS).await;
+        }
+    };
+    tokio::select! { biased; _ = join_all(makers) => {}, () = others => {} }
+    assert!(slowest < 2000 * MS && longest_queue < 1000 * MS, "{slowest:?}, {longest_queue:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_sends_a_bounded_piece_of_its_tables_until_that_is_answered() {
+    let fleet = Fleet::start(3).await;
+    fleet.tap.slow.store(true, Relaxed);
+    let calls = ["db", "db1", "db2"].map(|database| fleet.nodes[1].commit_all(tables(database, 2000)));
+    assert!(tokio::time::timeout(500 * MS, join_all(calls)).await.is_err());
+    assert!(tokio::time::timeout(400 * MS, fleet.nodes[1].commit_all(tables("db", 2000))).await.is_err());
+    assert!(fleet.tap.calls.lock().iter().map(|call| call.request.len()).sum::<usize>() < 1100 << 10);
+
+    fleet.tap.slow.store(false, Relaxed);
+    sleep(1000 * MS).await;
+    let mut intents = tables("db3", 2000);
+    intents[1500] =
+        Change::EnsureTable { database: "db3".into(), table: String::new(), columns: Vec::new() }.into();
+    let verdicts = fleet.nodes[1].commit_all(intents).await.unwrap();
+    assert!(verdicts.iter().enumerate().all(|(at, verdict)| verdict.is_ok() == (at != 1500)));
+    assert_eq!(fleet.nodes[1].current().database_named("db3").unwrap().table_count, 1999);
 }
 
 #[tokio::test(start_paused = true)]
