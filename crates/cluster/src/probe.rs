@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use windlass_base::{DecodeError, Env, HashMap, HashSet, Incarnation, Reader, Writer};
 use windlass_blob::Bucket;
 use windlass_catalog::Member;
@@ -248,7 +248,7 @@ impl Prober {
             self.callers.lock().insert(caller);
         }
         if !ping.hold.is_zero() {
-            sleep(ping.hold).await;
+            self.env.nap(ping.hold).await;
         }
         let attempt = |address| self.ping(address, &[], Duration::ZERO, self.timing.second_opinion());
         let attempts = ping.ask.iter().map(attempt);
