@@ -1,8 +1,9 @@
-//! Measures the store: `cargo bench -p windlass-store -- [puts] [bulk] [reads] [mix] [slots] [pauses] [failover] [restarts] [scale]`.
+//! Measures the store: `cargo bench -p windlass-store -- [puts] [bulk] [reads] [mix] [slots] [burst] [pauses] [failover] [restarts] [scale]`.
 //!
 //! With `WINDLASS_MINIO` set, `puts` alternates between the store and MinIO. With `WINDLASS_STORE_BINARY`
 //! set to a `windlass` binary, that is the store.
 
+mod burst;
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../../tests/store/cluster.rs"]
 mod cluster;
@@ -146,6 +147,9 @@ async fn main() {
         mix::run().await;
     }
     ["slots", "beside", "pauses"].into_iter().filter(|name| wanted(name)).for_each(slots::run);
+    if wanted("burst") {
+        burst::run().await;
+    }
     if wanted("failover") {
         failover::run(&[Signal::SIGKILL, Signal::SIGSTOP]).await;
     }
