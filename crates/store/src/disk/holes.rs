@@ -18,10 +18,36 @@ pub fn space_taken(file: &fs::Metadata) -> u64 {
     file.len().min(file.blocks() * 512)
 }
 
-/// Frees what lies between the `live` extents of a file. No checkpoint may still refer to anything else in it.
-pub fn punch(dir: &Path, id: FileId, live: &[Extent]) -> io::Result<()> {
-    let file = patiently(|| OpenOptions::new().write(true).open(id.path(dir)))?;
-    gaps(live, file.metadata()?.len()).into_iter().try_for_each(|gap| deallocate(&file, gap))
+/// The dead parts of one file.
+pub struct Holes {
+    file: fs::File,
+    /// Those that are still to be freed.
+    gaps: Vec<Range<u64>>,
+}
+
+impl Holes {
+    /// What lies between the `live` extents of a file. No checkpoint may still refer to anything else in it.
+    pub fn between(dir: &Path, id: FileId, live: &[Extent]) -> io::Result<Self> {
+        let file = patiently(|| OpenOptions::new().write(true).open(id.path(dir)))?;
+        Ok(Self { gaps: gaps(live, file.metadata()?.len()), file })
+    }
+
+    pub fn are_made(&self) -> bool {
+        self.gaps.is_empty()
+    }
+
+    /// Frees so many more bytes, which are whole pages, or all that are left.
+    pub fn punch(&mut self, mut bytes: u64) -> io::Result<()> {
+        while bytes > 0
+            && let Some(gap) = self.gaps.pop()
+        {
+            let start = gap.start.max(gap.end.saturating_sub(bytes));
+            deallocate(&self.file, start..gap.end)?;
+            bytes -= gap.end - start;
+            self.gaps.extend(Some(gap.start..start).filter(|rest| !rest.is_empty()));
+        }
+        Ok(())
+    }
 }
 
 /// The whole pages that no extent touches, in runs that are worth a hole.
@@ -72,14 +98,24 @@ mod tests {
     #[test]
     #[cfg(target_os = "linux")]
     fn punching_frees_space_and_keeps_every_live_byte() {
+        [PAGE, 1 << 20, u64::MAX].into_iter().for_each(punch_in_steps_of);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn punch_in_steps_of(bytes: u64) {
         let dir = tempfile::tempdir().unwrap();
         let before: Vec<u8> = (0..4u32 << 20).map(|n| (n % 251) as u8 + 1).collect();
         fs::write(FILE.path(dir.path()), &before).unwrap();
         let live = [extent(1_000_001, 70_000), extent(3_000_000, 1)];
-        match punch(dir.path(), FILE, &live) {
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => return,
-            punched => punched.unwrap(),
+        let (mut holes, mut steps) = (Holes::between(dir.path(), FILE, &live).unwrap(), 0);
+        let dead: u64 = holes.gaps.iter().map(|gap| gap.end - gap.start).sum();
+        while !holes.are_made() {
+            match holes.punch(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => return,
+                punched => steps += punched.map(|()| 1).unwrap(),
+            }
         }
+        assert_eq!(steps, dead.div_ceil(bytes));
         let after = fs::read(FILE.path(dir.path())).unwrap();
         assert_eq!(after.len(), before.len());
         for range in live.map(|it| it.at.offset as usize..it.end().offset as usize) {

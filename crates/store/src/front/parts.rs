@@ -14,9 +14,12 @@ use tokio::time::{Instant, timeout, timeout_at};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::body::{Body, MAX_BODY};
+use crate::wal;
 
 /// Memory for bodies on their way in. Further puts wait, unread.
-const MAX_BUFFERED_BYTES: usize = 256 << 20;
+const MAX_BUFFERED_BYTES: usize = 192 << 20;
+/// The WAL has its own, since other puts hold theirs while they wait for their turns.
+const MAX_BUFFERED_WAL_BYTES: usize = 64 << 20;
 
 /// This much is not counted, and so never waits. It is less than the buffer that each connection may have anyway.
 const UNCOUNTED_BYTES: usize = 64 << 10;
@@ -26,13 +29,25 @@ const TURN: Duration = Duration::from_secs(1);
 /// A client that sends nothing for this long is given up.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub struct Memory(Semaphore);
+pub struct Memories {
+    wal: Memory,
+    rest: Memory,
+}
 
-impl Default for Memory {
+impl Default for Memories {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_BUFFERED_BYTES))
+        let [wal, rest] = [MAX_BUFFERED_WAL_BYTES, MAX_BUFFERED_BYTES].map(|it| Memory(Semaphore::new(it)));
+        Self { wal, rest }
     }
 }
+
+impl Memories {
+    pub fn for_key(&self, key: &str) -> &Memory {
+        if wal::has_key(key) { &self.wal } else { &self.rest }
+    }
+}
+
+pub struct Memory(Semaphore);
 
 impl Memory {
     /// Waits for the memory to take in a part of this size.
@@ -165,7 +180,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn slow_bodies_are_cut_short_only_when_another_put_waits() {
-        assert_eq!(trickle(&Memory::default(), 300).await, 2);
+        assert_eq!(trickle(&Memories::default().rest, 300).await, 2);
         let memory = Memory(Semaphore::new(4 * MAX_BODY));
         let others = async {
             sleep(TURN).await;

@@ -14,7 +14,7 @@ use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use windlass_blob::Version;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::parts::Memory;
+use super::parts::Memories;
 use super::turns::Turns;
 use super::{Underlay, download, listing, underlay, upload};
 use crate::command::{Meta, Refusal};
@@ -28,7 +28,7 @@ pub const MAX_KEYS_PER_DELETE: usize = 1000;
 pub struct Api {
     router: Arc<Router>,
     bucket: String,
-    pub memory: Arc<Memory>,
+    pub memory: Arc<Memories>,
     pub turns: Arc<Turns>,
     /// False while the store stands in for S3, which has neither those nor gets of many ranges.
     takes_snapshots: bool,
@@ -98,7 +98,8 @@ impl Api {
         takes_snapshots: bool,
         underlay: Option<Arc<dyn Underlay>>,
     ) -> Self {
-        Self { router, bucket, takes_snapshots, underlay, memory: Arc::default(), turns: Arc::default() }
+        let turns = Arc::new(Turns::new(router.peers.wal.clone()));
+        Self { router, bucket, takes_snapshots, underlay, memory: Arc::default(), turns }
     }
 
     /// The underlay, if it has this key and no stored object hides it.

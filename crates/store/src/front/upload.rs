@@ -6,14 +6,13 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
-use futures::future::OptionFuture;
 use s3s::dto::{ETagCondition, PutObjectInput};
 use s3s::{S3Result, s3_error};
 use windlass_blob::s3::CHECKSUM_METADATA;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::listing::fits_xml;
-use super::parts::{Memory, Part, Parts};
+use super::parts::{Memories, Part, Parts};
 use super::s3::parse_etag;
 use super::turns::Turns;
 use crate::body::{Body, MAX_BODY};
@@ -41,7 +40,7 @@ async fn stage<'a>(
         let (to, Part { body, memory }) = (&staged, part);
         // The next part may be waiting for this one's memory.
         let stage = async move {
-            let _held = (memory, turns.take(key, to.group).await);
+            let _held = (memory, turns.take(key, body.data().len()).await);
             router.stage(key, to, body).await
         };
         (_, part) = tokio::try_join!(stage.err_into(), source.next())?;
@@ -71,7 +70,7 @@ fn condition(input: &PutObjectInput) -> S3Result<Condition> {
 
 pub async fn put(
     router: &Arc<Router>,
-    memory: &Memory,
+    memory: &Memories,
     turns: &Turns,
     input: PutObjectInput,
 ) -> S3Result<Meta> {
@@ -84,8 +83,7 @@ pub async fn put(
     if size > MAX_OBJECT_BYTES {
         return Err(s3_error!(EntityTooLarge, "an object holds at most {MAX_OBJECT_BYTES} bytes"));
     }
-    turns.note_put(&input.key);
-    let mut source = Parts::new(memory, input.body, size);
+    let mut source = Parts::new(memory.for_key(&input.key), input.body, size);
     let staged = stage(&mut source, router, turns, &input.key).await;
     if staged.as_ref().is_err_and(|error| error.status_code().is_some_and(|it| it.is_server_error())) {
         // A client that is still sending would see a broken connection, and not the reason.
@@ -95,7 +93,7 @@ pub async fn put(
     let claimed = input.metadata.as_ref().and_then(|metadata| metadata.get(CHECKSUM_METADATA));
     let claimed = claimed.map(|claimed| u128::from_str_radix(claimed, 16).unwrap_or_default());
     let meta = describe(source.sum(), claimed, size)?;
-    let _turn = OptionFuture::from(staged.as_ref().map(|it| turns.take(&input.key, it.group))).await;
+    let _turn = turns.take(&input.key, body.data().len()).await;
     answer(router.put((&input.key, condition, meta), staged, body).await?, meta)
 }
 

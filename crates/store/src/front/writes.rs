@@ -50,9 +50,11 @@ impl Front {
 
     async fn answer_write(&self, channel: &mut Channel<Stream>) -> io::Result<Reply> {
         let (head, body_bytes) = timeout(STALL_TIMEOUT, channel.receive_head()).await??;
-        let (started, _memory) = (Instant::now(), self.api.memory.reserve(body_bytes).await);
+        let (started, write) = (Instant::now(), Write::decode(&head));
+        let memory = self.api.memory.for_key(if let Ok(Write::Put { key, .. }) = &write { key } else { "" });
+        let _memory = memory.reserve(body_bytes).await;
         let body = timeout(STALL_TIMEOUT, channel.receive_bytes(body_bytes)).await??;
-        let (method, key, outcome) = match Write::decode(&head) {
+        let (method, key, outcome) = match write {
             Ok(Write::Hello) => return Ok(Reply { outcome: Outcome::Done, leader: String::new() }),
             Ok(Write::Put { key, condition, checksum }) if is_plain(&key) => {
                 let outcome = self.put(key.clone(), condition, checksum, body).await;
@@ -94,7 +96,7 @@ impl Front {
                 None => return Ok(Outcome::ConditionFailed),
             },
         };
-        self.api.turns.note_put(&key);
+        let _turn = self.api.turns.take(&key, body.len()).await;
         let meta = super::upload::put_whole(&self.router, key, condition, checksum, body).await?;
         Ok(Outcome::Stored(version(&meta)))
     }

@@ -63,6 +63,7 @@ impl Group {
         if !self.should_take(&request) {
             return None;
         }
+        request.entries.iter().flat_map(|entry| &entry.proposal).for_each(|it| self.peers.wal.note(it));
         let (taken, durable_at, is_new_leader) = {
             let mut log = self.storage.log.lock();
             let is_new_leader = request.vote > log.vote();
@@ -112,7 +113,7 @@ impl Group {
         self.role_changed.notify_one();
         if is_needed {
             crate::metrics::METRICS.snapshots_received.inc();
-            if let Err(error) = self.storage.checkpoint(Vec::new()).await {
+            if let Err(error) = self.storage.checkpoint().await {
                 crate::halt(format_args!(
                     "cannot write a checkpoint in {}: {error}",
                     self.storage.dir.display()

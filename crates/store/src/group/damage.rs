@@ -154,14 +154,14 @@ impl Storage {
             log.writer.tail()
         };
         self.synced(end).await;
-        self.checkpoint(Vec::new()).await
+        self.checkpoint().await
     }
 
     /// Makes durable all that a replica has fetched to catch up, and from then on trusts its disk again.
     pub async fn settle(&self) -> io::Result<()> {
         let (mark, is_saved) = (*self.mark.lock(), self.applied.lock().chunks.is_saved());
         if mark.forgetful || mark.keeps_files || !is_saved {
-            self.checkpoint(Vec::new()).await?;
+            self.checkpoint().await?;
         }
         *self.leftovers.lock() = Leftovers { strays: Vec::new(), had: ORIGIN };
         if mark.forgetful {

@@ -103,6 +103,7 @@ impl Group {
             METRICS.full_refusals.inc();
             return Err(Refusal::Full);
         }
+        self.peers.wal.note(&proposal);
         let (began, proposed) = (Instant::now(), self.storage.propose(proposal));
         let outcome = proposed.ok_or(Refusal::NotLeader(None))?;
         self.feeds.note_proposal(replicas.len() == 1);

@@ -6,6 +6,7 @@ mod doubt;
 mod election;
 mod feed;
 mod fence;
+mod freeing;
 mod leader;
 mod log;
 mod meeting;
@@ -269,7 +270,7 @@ impl Group {
     /// its files as they are.
     pub async fn close(&self) -> std::io::Result<()> {
         if self.has_recovered() {
-            self.storage.checkpoint(Vec::new()).await?;
+            self.storage.checkpoint().await?;
             self.storage.advance_mark(true).await?;
             self.part().await;
         }

@@ -37,7 +37,7 @@ impl Storage {
             // A new checkpoint also passes the log so far, so no record's head is relied on for more than a day.
             let path = Checkpoint::path(&self.dir);
             if !blocking(move || sealed::is_sound(&path)).await? || !is_fresh {
-                self.checkpoint(Vec::new()).await?;
+                self.checkpoint().await?;
             }
             is_fresh = false;
             self.read_every_chunk().await;

@@ -270,7 +270,8 @@ impl<'a> Space<'a> {
             due.then_some(applied.replay_from)
         };
         if let Some(position) = due {
-            storage.checkpoint(wasted.iter().map(|file| file.id).collect()).await?;
+            let remains = storage.checkpoint_past(wasted.iter().map(|file| file.id).collect()).await?;
+            self.group.free_around(remains).await?;
             (self.checkpointed, self.checkpointed_at, self.repaired) = (position, Instant::now(), 0);
             self.punched.extend(wasted.iter().map(|file| (file.id, file.live)));
             self.punched.retain(|_, live| *live > 0);

@@ -4,7 +4,7 @@
 //! A follower that needs older ones gets a snapshot, which holds keys alone, and then fetches the chunks
 //! it lacks. So catching up costs what is still live, not what was written meanwhile.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 
 use super::damage::Leftovers;
+use super::freeing::Remains;
 use super::log::Log;
 use crate::command::{ChunkId, Outcome, Proposal};
 use crate::disk::chunks::Chunks;
@@ -27,7 +28,7 @@ use crate::disk::memo::MemoPad;
 use crate::disk::replay::{Checkpoint, Replayed, replay};
 use crate::disk::stamp::Stamp;
 use crate::disk::writer::LogWriter;
-use crate::disk::{self, FileId, Position, holes, sealed};
+use crate::disk::{self, FileId, Position, sealed};
 use crate::metrics::METRICS;
 use crate::raft::{LogId, ORIGIN, Vote};
 use crate::state::State;
@@ -56,7 +57,7 @@ pub struct Storage {
     pub applied: Mutex<Applied>,
     /// Signalled whenever enough has been applied to make trimming the log worthwhile.
     pub grown: Notify,
-    /// Since when an entry that is committed has been waiting for this disk.
+    /// From when this disk counts as late with an entry that both followers have.
     pub apply_waits_since: Mutex<Option<Instant>>,
     pub first_pack: FileId,
     /// Of the checkpoint that this replica started from.
@@ -278,8 +279,13 @@ impl Storage {
         }
     }
 
-    /// Writes a checkpoint, then frees what it does not need of `candidates`: whole files, or holes in them.
-    pub async fn checkpoint(&self, mut candidates: Vec<FileId>) -> io::Result<()> {
+    /// Writes a checkpoint.
+    pub async fn checkpoint(&self) -> io::Result<()> {
+        self.checkpoint_past(Vec::new()).await.map(drop)
+    }
+
+    /// Writes a checkpoint, and returns all that it refers to in each of the `candidates` that it has passed.
+    pub async fn checkpoint_past(&self, mut candidates: Vec<FileId>) -> io::Result<Remains> {
         // Held by the disk work itself, which goes on if this future is dropped.
         let one_at_a_time = self.checkpointing.clone().lock_owned().await;
         let repairs;
@@ -296,32 +302,19 @@ impl Storage {
             }
         };
         let (dir, checkpoint) = (self.dir.clone(), checkpoint.stamped(self.stamp()));
-        blocking(move || {
+        let remains = blocking(move || {
             let _held = one_at_a_time;
             sealed::store(&Checkpoint::path(&dir), checkpoint.state.format(), &checkpoint)?;
-            free(&dir, &checkpoint, &candidates)
+            let mut remains: Remains = candidates.into_iter().map(|file| (file, Vec::new())).collect();
+            for extent in checkpoint.extents.values().filter(|extent| extent.len > 0) {
+                remains.entry(extent.at.file).and_modify(|live| live.push(*extent));
+            }
+            io::Result::Ok(remains)
         })
         .await?;
         self.applied.lock().chunks.saved(repairs);
-        Ok(())
+        Ok(remains)
     }
-}
-
-/// Frees everything in `files` that `checkpoint`, which is durable and has passed them, does not refer to.
-fn free(dir: &Path, checkpoint: &Checkpoint, files: &[FileId]) -> io::Result<()> {
-    let mut live: BTreeMap<FileId, Vec<Extent>> = files.iter().map(|file| (*file, Vec::new())).collect();
-    for extent in checkpoint.extents.values().filter(|extent| extent.len > 0) {
-        live.entry(extent.at.file).and_modify(|live| live.push(*extent));
-    }
-    for (file, live) in live {
-        if live.is_empty() {
-            std::fs::remove_file(file.path(dir))?;
-        } else if let Err(error) = holes::punch(dir, file, &live) {
-            // Not every file system has holes. The file still looks part empty, and is copied in time.
-            tracing::debug!("cannot make holes in {}: {error}", file.path(dir).display());
-        }
-    }
-    Ok(())
 }
 
 /// A state that is to replace a replica's own, and its chunks on that replica's disk.

@@ -146,6 +146,7 @@ impl Peers {
             up: watch::Sender::default(),
             news: watch::Sender::default(),
             leader_needed: watch::Sender::default(),
+            wal: Arc::default(),
             pools: Mutex::default(),
             last_generation: moved_from.as_ref().map_or(0, |it| it.generation.0).into(),
             moved_from,

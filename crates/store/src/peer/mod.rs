@@ -35,6 +35,7 @@ use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Member, Roster};
 use crate::seating::{Change, Zones};
 use crate::tls::Tls;
+use crate::wal;
 
 /// Ends a call to a process that greets us but does not answer. One that falls silent is noticed sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -142,6 +143,7 @@ pub struct Peers {
     news: watch::Sender<()>,
     /// Somebody is waiting for a leader. Every group looks at its own, since a process stops for all at once.
     pub leader_needed: watch::Sender<()>,
+    pub wal: Arc<wal::Traffic>,
     pools: Mutex<HashMap<Slot, Pool>>,
     /// Kept until that process has said where it is.
     listed: Mutex<HashMap<Slot, Listed>>,

@@ -3,7 +3,9 @@
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use futures::future::join_all;
 use nix::sys::signal::Signal;
 use windlass_blob::{Backend, BackendError, Condition};
 
@@ -206,6 +208,38 @@ async fn deleted_space_comes_back_and_a_replica_that_missed_it_all_catches_up() 
     }
     assert_eq!(bucket.list("wal/", None).await.unwrap().len(), kept.len());
     assert_eq!(cluster.metric(0, "repaired_chunks").await, 0.0, "the survivors were intact");
+}
+
+/// Beside slots, large puts take turns and space is freed in steps.
+#[tokio::test]
+async fn beside_slots_large_puts_are_stored_and_only_what_was_deleted_is_freed() {
+    const MIB: u64 = 1 << 20;
+    let mut cluster = Cluster::running(3).await;
+    let (bucket, key) = (cluster.bucket(), |n: u64| format!("shard/{}/{n}", n % 2));
+    let body = |n: u64| noise(n, [300 << 10, 3 << 19, 7 << 20][n as usize % 3]);
+    let keep_putting_slots = async {
+        for slot in 0.. {
+            bucket.create(&format!("wal/s1/{slot}"), "rows".into()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let kept = [3, 4, 8, 31];
+    let put_and_delete = async {
+        join_all((0..48).map(async |n| bucket.put(&key(n), body(n)).await.unwrap())).await;
+        bucket.delete_all(&Vec::from_iter((0..48).filter(|n| !kept.contains(n)).map(key))).await.unwrap();
+        for process in &cluster.processes {
+            eventually("space comes back", async || size(&process.dir) < 16 * MIB).await;
+        }
+    };
+    tokio::select! { () = keep_putting_slots => {}, () = put_and_delete => {} }
+    cluster.kill_all().await;
+    cluster.start_all().await;
+    for at in 0..3 {
+        for n in kept {
+            assert!(bucket_at(&cluster.args([at])).get(&key(n)).await.unwrap().unwrap().body == body(n));
+        }
+        assert_eq!(cluster.metric(at, "damaged_chunks").await, 0.0, "the survivors were intact");
+    }
 }
 
 #[tokio::test]
