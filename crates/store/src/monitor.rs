@@ -22,7 +22,7 @@ const LOOK_WHILE_STARTING: Duration = Duration::from_millis(20);
 const ADJUST_RESERVE_EVERY: Duration = Duration::from_secs(1);
 
 /// A disk is slow if, at this many of the last 16 looks, a leader here had been waiting this long for it to
-/// sync an entry that *both* followers had. So disks that are all slow together, or shared, cause no change.
+/// sync an entry that *both* followers had, beyond what their own pace explains. So disks that are all slow together, or shared, cause no change.
 const SLOW_LOOKS: u32 = 4;
 const SLOW_WAIT: Duration = Duration::from_millis(40);
 

@@ -33,6 +33,10 @@ const HURRY_AFTER: RangeInclusive<Duration> = Duration::from_millis(4)..=Duratio
 const HEAVY_ENTRIES: usize = 128;
 const HEAVY_BYTES: usize = 3 << 20;
 
+/// This replica's disk is not behind the followers' until it has had this many times as long again as the later of them takes.
+/// On disks that are slow together, it may have had to finish one sync, and to begin a file, before the one that is awaited.
+const AS_SLOW: u32 = 2;
+
 /// The pause after a message that a follower did not take.
 const RETRY_AFTER: Duration = Duration::from_millis(30);
 
@@ -77,6 +81,8 @@ struct Feed {
     previous: u64,
     /// While that is in doubt, how much further back to look next.
     step_back: Option<u64>,
+    /// How long the slowest of its last few syncs took, with the way there and back.
+    takes: Duration,
 }
 
 enum Sent {
@@ -94,7 +100,8 @@ impl Group {
         let (mut feeds, vote) = (JoinSet::new(), Vote { leader_id: ballot, committed: true });
         let previous = self.storage.log.lock().last().index.saturating_sub(1);
         for (place, follower) in self.others().enumerate() {
-            feeds.spawn(Feed { group: self.clone(), vote, follower, previous, step_back: None }.run(place));
+            let (group, takes) = (self.clone(), Duration::ZERO);
+            feeds.spawn(Feed { group, vote, follower, previous, step_back: None, takes }.run(place));
         }
         loop {
             // Mostly this disk is done before the follower's reply comes, and has no need to wake this thread.
@@ -155,9 +162,13 @@ impl Feed {
         let Some(message) = message else { return self.send_snapshot().await };
         let (count, bytes) =
             (message.entries.len(), message.entries.iter().map(Entry::body_len).sum::<usize>());
+        let began = Instant::now();
         match self.call(ToGroup::Append(Append { committed, ..message })).await {
             Some(Reply::Matched(Some(id))) => {
                 let was_in_doubt = self.step_back.take().is_some();
+                if count > 0 {
+                    self.takes = began.elapsed().max(self.takes * 3 / 4);
+                }
                 self.matched(id.index);
                 match was_in_doubt || count >= HEAVY_ENTRIES || bytes >= HEAVY_BYTES {
                     true => Sent::MoreToDo,
@@ -208,7 +219,7 @@ impl Feed {
         if storage.apply_committed().is_some() {
             let applied = Some(storage.applied.lock().state.applied.index);
             if group.others().all(|follower| group.matched(follower) > applied) {
-                storage.apply_waits_since.lock().get_or_insert_with(Instant::now);
+                storage.apply_waits_since.lock().get_or_insert_with(|| Instant::now() + AS_SLOW * self.takes);
             }
             group.feeds.disk_is_behind.notify_one();
         }
