@@ -1,5 +1,7 @@
 # Reusing the blocks that were freed last
 
+It was built a third time, and taken out again.
+
 ## The problem
 
 Under the utility mix the allocator had 13% of the nodes' samples, half of that on the one load that finds a free block's successor. mimalloc goes through all the free blocks of
@@ -17,18 +19,28 @@ Two runs differ by more than this gains. So one binary changed its setting every
 |---|---|---|
 | None | 3.98 ± 0.03 | 1.25 ± 0.02 |
 | Up to 1 KiB | 3.86 ± 0.03 | |
-| **Up to 512 KiB** | **3.79 ± 0.03** | 1.23 ± 0.02 |
+| Up to 512 KiB | 3.79 ± 0.03 | 1.23 ± 0.02 |
 
-So it gains 5% of the loops' time under the utility, and under Brightwater no more than the earlier tries found.
+That looked like 5% of the loops' time under the utility, and under Brightwater like no more than the earlier tries found.
 
-## The choice
+## Why it was taken out
 
-Each event loop keeps a stack for each of mimalloc's sizes up to 256 KiB. Other threads keep none: they are many, and free whole memtables. A node with under 2 GiB keeps none either.
+That build told a charged block by its address, which it moved by 8 bytes. It could not be kept: every `malloc` aligns to 16 bytes, so a library that takes a `Vec<u8>` for 128-bit values may pass its own
+tests and then fail only under a quota. The version for use asked mimalloc for each block's heap, as before, and had stacks for each heap, up to 256 KiB.
 
-The measured build told a charged block by its address, which it moved by 8 bytes. That spared the look-up of the block's heap at each free, which was 1% of the samples, and let one stack serve both heaps.
-It was not kept. Every `malloc` aligns to 16 bytes, so a library that takes a `Vec<u8>` for 128-bit values may pass its own tests and then fail only under a quota.
+It ran side by side with the unchanged tree, on 16 cores each of an otherwise idle machine, with new seeds. It also had the changes for [idle nodes](idle-nodes.md), and a first version of the credit for each sender and home.
 
-**Cost:** up to 13 MiB for each loop, and the pages that those blocks keep from being returned. Blocks of up to 8 bytes take 16.
+| Utility at 0.45, on 3 nodes | Unchanged | With the stacks |
+|---|---|---|
+| Cores of the nodes | 4.29, 4.71, 5.08 | 4.87, 4.90, 4.88 |
+| The same over the load tool's, which does equal work | 1.13, 1.11, 1.06 | 1.14, 1.14, 1.11 |
+| The allocator's share of the samples | 13.1% | 12.1% |
+
+No gain showed. The 6.5% of samples on mimalloc's load of the next block became 6.1% in the function that pops the stack, and looking up the heap rose from 1.2% to 2.7%.
+So a block that was freed a moment ago seems to miss as well. The guess is that megabytes of rows pass through the core's cache between two uses, and that a row of 1,000 fields took thousands of blocks at once.
+
+**The mistake:** switching within a run compares two modes of one build. Its "none" paid for the sizes and the stacks' checks too, and was never set beside the unchanged allocator. Nor was the build that
+was measured the one that was meant for use.
 
 ## What else was tried for the loops
 
@@ -42,4 +54,4 @@ The first two make fewer and longer turns, and so find more of their code in the
 
 Huge pages took a chain of loads through 800 MB from 388 to 233 ns each, and through 160 MB from 207 to 183. But where the host has yet to back it, the first touch of one takes 4 to 9 ms.
 They had been on whenever memory grew by 100 MB a second, which it does in the meters' minute and after a move. A trace of slow queries by stage found 44 such stalls on the loops in 23 s, of 6 to 18 ms each,
-and the seconds with a p99 of 130 to 150 ms were theirs. So a node that answers a stream of queries now takes none.
+and the seconds with a p99 of 130 to 150 ms were theirs. So a node that answers a stream of queries now takes none. That was not traced again afterwards.

@@ -154,14 +154,13 @@ impl Env {
 
     /// The real machine. Call this inside the runtime that is to run the tasks.
     pub fn system() -> Self {
-        Self::with_threads(1, || ())
+        Self::with_threads(1)
     }
 
     /// [`Self::system`], whose tasks spread over up to this many event loops when the runtime's own cannot keep up.
-    /// `prepare_loop` is called on the thread of each.
-    pub fn with_threads(threads: usize, prepare_loop: fn()) -> Self {
+    pub fn with_threads(threads: usize) -> Self {
         let metrics = Metrics::default();
-        Self::with_metrics(Arc::new(SystemHost::new(threads, prepare_loop, &metrics)), metrics)
+        Self::with_metrics(Arc::new(SystemHost::new(threads, &metrics)), metrics)
     }
 
     /// A repeatable environment for tests.

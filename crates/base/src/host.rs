@@ -48,7 +48,7 @@ pub struct SystemHost {
 }
 
 impl SystemHost {
-    pub(crate) fn new(threads: usize, prepare_loop: fn(), metrics: &Metrics) -> Self {
+    pub(crate) fn new(threads: usize, metrics: &Metrics) -> Self {
         // Two at least, so that one long compaction on a one-core machine does not hold up every scan.
         let parallelism = std::thread::available_parallelism().map_or(1, usize::from).max(2);
         let pool = |name: &str, threads, on_start: fn()| {
@@ -66,7 +66,7 @@ impl SystemHost {
             pool("ahead", parallelism / 2, || {}),
         ];
         Self {
-            tasks: Threads::new(threads, prepare_loop, metrics),
+            tasks: Threads::new(threads, metrics),
             pools,
             idle: Arc::new(Idle::new()),
             parallelism,

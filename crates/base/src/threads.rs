@@ -112,8 +112,6 @@ pub(crate) struct Threads {
     pub timers_began: Option<Instant>,
     /// Each starts when it is first needed, and ends when its sender is dropped.
     further_loops: Vec<OnceLock<(Handle, oneshot::Sender<()>)>>,
-    /// Called once on the thread of each.
-    prepare_loop: fn(),
     aside: OnceLock<Runtime>,
     load: Load,
     watchdog: Watchdog,
@@ -122,13 +120,11 @@ pub(crate) struct Threads {
 
 impl Threads {
     /// The runtime that this is called in becomes the first of at most `count` event loops.
-    pub fn new(count: usize, prepare_loop: fn(), metrics: &Metrics) -> Arc<Self> {
-        prepare_loop();
+    pub fn new(count: usize, metrics: &Metrics) -> Arc<Self> {
         Arc::new(Self {
             first_loop: Handle::current(),
             timers_began: BEGAN.get(),
             further_loops: (1..count).map(|_| OnceLock::new()).collect(),
-            prepare_loop,
             aside: OnceLock::new(),
             load: Load::new(count, metrics),
             watchdog: Watchdog::new(metrics),
@@ -163,10 +159,7 @@ impl Threads {
             return;
         }
         match start() {
-            Ok(started) => {
-                let prepare = self.prepare_loop;
-                place.get_or_init(|| started).0.spawn(async move { prepare() });
-            }
+            Ok(started) => _ = place.set(started),
             Err(error) => {
                 tracing::warn!(%error, "cannot start another event loop yet");
                 self.load.fall_back_to(number);
@@ -302,7 +295,7 @@ mod tests {
     #[tokio::test]
     async fn a_task_is_aside_for_as_long_as_it_holds_the_guard() {
         let (done, names) = oneshot::channel();
-        Threads::new(1, || (), &Metrics::default()).spawn(
+        Threads::new(1, &Metrics::default()).spawn(
             "test",
             Box::pin(async move {
                 let (before, aside) = (thread_name(), step_aside().await);
@@ -326,8 +319,7 @@ mod tests {
                 self.0.send(thread_name()).unwrap();
             }
         }
-        let (threads, (tell, mut told)) =
-            (Threads::new(1, || (), &Metrics::default()), mpsc::unbounded_channel());
+        let (threads, (tell, mut told)) = (Threads::new(1, &Metrics::default()), mpsc::unbounded_channel());
         drop_aside(Tells(tell.clone()));
         assert_eq!(told.try_recv(), Ok(thread_name()));
         threads.spawn("test", Box::pin(async move { drop_aside(Tells(tell)) }));
@@ -337,8 +329,7 @@ mod tests {
     #[tokio::test]
     async fn a_long_poll_counts_as_a_stall_unless_it_is_aside() {
         let (metrics, (done, ended)) = (Metrics::default(), oneshot::channel());
-        let (threads, block) =
-            (Threads::new(1, || (), &metrics), || std::thread::sleep(Duration::from_millis(20)));
+        let (threads, block) = (Threads::new(1, &metrics), || std::thread::sleep(Duration::from_millis(20)));
         let work = async move {
             block();
             let _aside = step_aside().await;
@@ -374,7 +365,7 @@ mod tests {
 
     #[tokio::test]
     async fn waiting_tasks_spread_over_the_loops_with_their_children_and_come_back() {
-        let threads = Threads::new(3, || (), &Metrics::default());
+        let threads = Threads::new(3, &Metrics::default());
         let witnesses = Vec::from_iter((0..200).map(|_| witness(&threads, || ())));
         for loops in [1, 2, 3, 1] {
             threads.load.hold(loops);
@@ -388,7 +379,7 @@ mod tests {
 
     #[tokio::test]
     async fn tasks_do_without_a_loop_that_cannot_start() {
-        let threads = Threads::new(3, || (), &Metrics::default());
+        let threads = Threads::new(3, &Metrics::default());
         threads.load.hold(3);
         let witnesses = Vec::from_iter((0..50).map(|_| witness(&threads, || ())));
         threads.start_or_do_without(1, || Err(io::Error::other("no room")));
@@ -399,7 +390,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_task_that_is_kept_to_a_loop_stays_there() {
-        let threads = Threads::new(8, || (), &Metrics::default());
+        let threads = Threads::new(8, &Metrics::default());
         threads.load.hold(1);
         let witnesses = [(); 9].map(|()| witness(&threads, || EventLoop::current().keep_this_task()));
         for loops in [1, 8] {
@@ -414,10 +405,8 @@ mod tests {
     async fn a_socket_that_has_been_handed_over_needs_no_other_loop() {
         use std::io::{Read, Write};
         use tokio::io::{AsyncReadExt, AsyncWriteExt};
-        let (threads, port) = (
-            Threads::new(2, || (), &Metrics::default()),
-            std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
-        );
+        let (threads, port) =
+            (Threads::new(2, &Metrics::default()), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
         let mut socket = tokio::net::TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
         let (mut client, mut served_by, (moved, has_moved)) =
             (port.accept().unwrap().0, EventLoop::current(), oneshot::channel());

@@ -1,6 +1,5 @@
 //! mimalloc, with a second heap for what is allocated under a quota. Each block there ends in the address of its
 //! account. Other blocks have no such trailer, and pay one test when they are made and one when they are freed.
-//! A thread may keep [recent](crate::recent) blocks of either heap.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::{self, NonNull};
@@ -12,7 +11,6 @@ use libmimalloc_sys as mi;
 use mimalloc::MiMalloc;
 
 use crate::account::Account;
-use crate::recent::Size;
 use crate::{once, refusal, thread};
 
 type Trailer = NonNull<Account>;
@@ -39,31 +37,7 @@ fn with_trailer(size: usize) -> usize {
     size + size_of::<Trailer>()
 }
 
-/// A block that this thread has kept, or else one that is `made`.
-#[inline(always)]
-fn reuse_or(layout: Layout, is_charged: bool, zeroed: bool, made: impl Fn(Layout) -> *mut u8) -> *mut u8 {
-    let Some(size) = Size::of(layout.size(), layout.align()) else { return made(layout) };
-    let Some(block) = size.take(is_charged) else { return made(size.layout()) };
-    if zeroed {
-        // SAFETY: the block has at least so many bytes.
-        unsafe { block.write_bytes(0, layout.size()) };
-    }
-    block.as_ptr()
-}
-
-/// Makes a block, which is to take the place of `replaced` bytes.
-#[inline(always)]
-fn allocate(layout: Layout, replaced: usize, zeroed: bool) -> *mut u8 {
-    // SAFETY: no layout is empty.
-    let make =
-        |layout| unsafe { if zeroed { MiMalloc.alloc_zeroed(layout) } else { MiMalloc.alloc(layout) } };
-    match thread::payer() {
-        None => reuse_or(layout, false, zeroed, make),
-        Some(account) => allocate_charged(account, layout, replaced, zeroed),
-    }
-}
-
-/// The same for the thread's `account`, unless that is refused.
+/// Makes a block for the thread's `account`, unless that is refused. It is to take the place of `replaced` bytes.
 fn allocate_charged(account: Trailer, layout: Layout, replaced: usize, zeroed: bool) -> *mut u8 {
     if thread::is_due(layout.size())
         && refusal::is_possible(layout)
@@ -73,13 +47,12 @@ fn allocate_charged(account: Trailer, layout: Layout, replaced: usize, zeroed: b
         return ptr::null_mut();
     }
     let (heap, size) = (CHARGED_HEAP.load(Relaxed), with_trailer(layout.size()));
-    let Ok(whole) = Layout::from_size_align(size, layout.align()) else { return ptr::null_mut() };
     let allocate = if zeroed { mi::mi_heap_zalloc_aligned } else { mi::mi_heap_malloc_aligned };
     // SAFETY: a quota exists, so the heap does; the block has room for the trailer; the thread's account is alive.
     unsafe {
         // First, so that other threads cannot count on the same room meanwhile.
         thread::charge(account, size as i64);
-        let block = reuse_or(whole, true, zeroed, |it| allocate(heap, it.size(), it.align()).cast());
+        let block = allocate(heap, size, layout.align()).cast::<u8>();
         match block.is_null() {
             true => thread::charge(account, -(size as i64)),
             false => block.add(layout.size()).cast::<Trailer>().write_unaligned(account),
@@ -101,31 +74,31 @@ unsafe fn is_charged(block: *mut u8) -> bool {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        allocate(layout, 0, false)
+        match thread::payer() {
+            // SAFETY: the contract is the same.
+            None => unsafe { MiMalloc.alloc(layout) },
+            Some(account) => allocate_charged(account, layout, 0, false),
+        }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        allocate(layout, 0, true)
+        match thread::payer() {
+            // SAFETY: the contract is the same.
+            None => unsafe { MiMalloc.alloc_zeroed(layout) },
+            Some(account) => allocate_charged(account, layout, 0, true),
+        }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: the block is live and has this layout. If it is charged it has a trailer, whose account it keeps alive.
         unsafe {
-            let is_kept = |bytes, is_charged| {
-                Size::of(bytes, layout.align()).is_some_and(|size| size.keep(is_charged, block))
-            };
             if !is_charged(block) {
-                if !is_kept(layout.size(), false) {
-                    MiMalloc.dealloc(block, layout);
-                }
-                return;
+                return MiMalloc.dealloc(block, layout);
             }
             let account = block.add(layout.size()).cast::<Trailer>().read_unaligned();
-            if !is_kept(with_trailer(layout.size()), true) {
-                mi::mi_free(block.cast());
-            }
+            mi::mi_free(block.cast());
             thread::charge(account, -(with_trailer(layout.size()) as i64));
         }
     }
@@ -135,12 +108,12 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: the block is live and has this layout, and the caller vouches for the new one.
         unsafe {
-            let [old, new] = [layout.size(), size].map(|bytes| Size::of(bytes, layout.align()));
-            if old == new && thread::payer().is_none() && !is_charged(block) {
-                return if new.is_some() { block } else { MiMalloc.realloc(block, layout, size) };
-            }
-            let moved =
-                allocate(Layout::from_size_align_unchecked(size, layout.align()), layout.size(), false);
+            let resized = Layout::from_size_align_unchecked(size, layout.align());
+            let moved = match thread::payer() {
+                None if !is_charged(block) => return MiMalloc.realloc(block, layout, size),
+                None => MiMalloc.alloc(resized),
+                Some(account) => allocate_charged(account, resized, layout.size(), false),
+            };
             if !moved.is_null() {
                 ptr::copy_nonoverlapping(block, moved, size.min(layout.size()));
                 self.dealloc(block, layout);

@@ -14,7 +14,6 @@ mod account;
 mod allocator;
 mod once;
 mod pages;
-mod recent;
 mod refusal;
 mod thread;
 
@@ -27,7 +26,6 @@ pub use account::{Exceeded, Pool, Quota};
 pub use allocator::Allocator;
 use futures::{Stream, StreamExt, future, stream};
 pub use pages::{Thrift, allow_huge_pages, keep_freed_for, release_freed};
-pub use recent::reuse_recent_blocks;
 pub use thread::{claim, is_wanted};
 
 impl Quota {
