@@ -11,6 +11,7 @@ use windlass_peer::{Address, Service};
 use windlass_scan::Frame;
 
 use crate::choice::Load;
+use crate::failover::BUSY;
 use crate::message::{CURSOR_LIFETIME, CursorId, HEARTBEAT, Page, Reply, Request};
 use crate::{Error, Handover, Reader};
 
@@ -157,7 +158,7 @@ impl Cursor {
                 let _ = timeout(HEARTBEAT, self.reader.log.catch_up(sequence)).await;
                 Setback::Passing("it is being moved".into())
             }
-            Reply::Busy => Setback::Passing("its owner is running too many scans".into()),
+            Reply::Busy => Setback::Passing(BUSY.into()),
             Reply::Gone => Setback::Passing("its owner no longer knows the scan".into()),
             Reply::Retry(reason) => Setback::Passing(reason),
             Reply::Heavy { cuts } => Setback::Heavy(cuts),

@@ -18,7 +18,7 @@ use windlass_scan::{Frame, Scan};
 
 use crate::choice::Chooser;
 use crate::cursor::{Setback, wrong_reply};
-use crate::failover::Failover;
+use crate::failover::{Failover, Lines};
 use crate::message::{Answerer, QueryId};
 use crate::offer::{Offer, Opened, for_good};
 use crate::{Error, Handover};
@@ -35,6 +35,7 @@ pub struct Reader {
     pub(crate) log: Log,
     pub(crate) pusher: Option<Arc<Pusher>>,
     pub(crate) chooser: Arc<Chooser>,
+    pub(crate) lines: Arc<Lines>,
     pub(crate) handover: Option<Handover>,
     pub(crate) moments: Option<crate::Moments>,
     /// Of one that runs a part of another node's query: the shards that were burdened for that node.
@@ -74,6 +75,7 @@ impl Reader {
             log,
             pusher: None,
             chooser: Arc::default(),
+            lines: Arc::default(),
             handover: None,
             moments: None,
             followed: None,

@@ -199,9 +199,7 @@ pub(crate) async fn send(
     let Some(routed) = catalog.stream(stream) else { return refuse(Cause::Moved, catalog.sequence()) };
     progress.note_wait_for_turn();
     let turn = shared.streams.turn(catalog, routed, &batch, progress.author.is_backlog).await;
-    if progress.is_too_late(LAST_CALL)
-        || turn.is_behind_queue && Instant::now() + LAST_CALL_BEHIND_QUEUE > progress.deadline()
-    {
+    if progress.is_too_late(if turn.is_behind_queue { LAST_CALL_BEHIND_QUEUE } else { LAST_CALL }) {
         drop(turn);
         return std::future::pending().await;
     }

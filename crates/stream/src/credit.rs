@@ -33,7 +33,7 @@ const FEW_MEMBERS: usize = 16;
 const MAX_BYTES: usize = 64 << 20;
 /// A request costs its home about as much as this much text.
 const REQUEST_BYTES: usize = 2 << 10;
-const SMALL_BYTES: usize = 16 << 10;
+const SMALL_BYTES: usize = 32 << 10;
 /// In the line, a byte of backlog counts for so many.
 const BACKLOG_WEIGHT: u64 = 16;
 /// For a while after a queue, the credit grows this many times slower. The next is only seen a round trip after it has begun.
@@ -58,6 +58,7 @@ struct Shared {
 enum Kind {
     Small,
     Large,
+    SmallBacklog,
     Backlog,
 }
 
@@ -68,8 +69,8 @@ struct State {
     careful_until: Instant,
     next_ping: Instant,
     /// The bytes that are on their way, and the requests in the line, of each kind.
-    sent: [usize; 3],
-    waiting: [usize; 3],
+    sent: [usize; 4],
+    waiting: [usize; 4],
     /// By their places, and then their order of arrival.
     line: BTreeMap<(u64, u64), (Kind, usize, oneshot::Sender<Turn>)>,
     arrivals: u64,
@@ -182,6 +183,7 @@ impl Credit {
 
     pub(crate) async fn wait_in_line(&self, database: DatabaseId, bytes: usize, is_backlog: bool) -> Turn {
         let (kind, weight) = match bytes {
+            ..=SMALL_BYTES if is_backlog => (Kind::SmallBacklog, BACKLOG_WEIGHT),
             _ if is_backlog => (Kind::Backlog, BACKLOG_WEIGHT),
             ..=SMALL_BYTES => (Kind::Small, 1),
             _ => (Kind::Large, 1),
@@ -278,11 +280,12 @@ impl Turn {
     }
 
     fn note_time(&self) {
-        if let Some(credit) = &self.credit
-            && let took = self.began.elapsed()
-            && took > LATE
+        let share = LATE.div_duration_f64(self.began.elapsed());
+        // No credit is narrower than one request, and in a large cluster most go alone.
+        if let Some(credit) = self.credit.as_ref().filter(|_| share < 1.0)
+            && self.beside.max(credit.0.state.lock().all_sent()) > self.bytes
         {
-            credit.look_for_queue(Some((self.beside as f64 * LATE.div_duration_f64(took)) as usize));
+            credit.look_for_queue(Some((self.beside as f64 * share) as usize));
         }
     }
 

@@ -78,6 +78,13 @@ async fn live_rows_wait_for_no_verdict_on_backlog() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_small_backlog_waits_for_no_verdict_on_a_large_one() {
+    let credit = congested().await;
+    let _large = credit.turn(ONE, LARGE, true).await;
+    assert!(credit.turn(TWO, 100, true).now_or_never().is_some());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_database_that_is_held_back_sends_only_trials_and_holds_up_no_other() {
     let (credit, began) = (credit(), Instant::now());
     let turn = |database| credit.turn(database, 1, false);
