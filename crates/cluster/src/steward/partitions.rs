@@ -14,6 +14,9 @@ use crate::placement::Planner;
 use crate::tags::{Choice, Schemas, Usage};
 
 const SCHEMAS_AT_ONCE: usize = 16;
+/// A stream is trimmed only once all its shards have lasted long enough to be on record and to report. So an order that
+/// follows soon after another stays for twice as long as that, up to this.
+const LONGEST_REST: Duration = Duration::from_secs(20);
 
 /// What is remembered of a database between rounds.
 #[derive(Default)]
@@ -22,6 +25,8 @@ struct Watch {
     missed: f64,
     /// How many tables it had when all were last looked at. No sample shows those of a database that is not busy.
     tables: u32,
+    /// When it got its order, and for how long it keeps that whatever tables come.
+    rest: Option<(Instant, Duration)>,
 }
 
 impl Steward {
@@ -41,7 +46,13 @@ impl Steward {
                 if self.log.current().database(database.id).map(|it| it.order().id())
                     != Some(database.order().id())
                 {
-                    watches.remove(&database.id);
+                    let last = watches.get(&database.id).and_then(|it| it.rest);
+                    let last = last.filter(|(since, rest)| since.elapsed() < *rest + LONGEST_REST / 4);
+                    let rest = last.map_or(interval, |it| it.1 * 2).min(LONGEST_REST);
+                    watches.insert(
+                        database.id,
+                        Watch { rest: Some((Instant::now(), rest)), ..Watch::default() },
+                    );
                 }
             }
         }
@@ -67,7 +78,8 @@ impl Steward {
                 .flat_map(|it| &it.tables)
                 .any(|it| order.group_of(it.0).is_none());
             let is_new = database.partition_tag() != Some(tag);
-            let has_strays = has_strays || watch.tables != database.table_count;
+            let is_resting = watch.rest.is_some_and(|(since, rest)| since.elapsed() < rest);
+            let has_strays = !is_resting && (has_strays || watch.tables != database.table_count);
             Some(choice)
                 .filter(|_| is_new || has_strays && database.table_count as usize <= Order::MAX_TABLES)
         } else {
