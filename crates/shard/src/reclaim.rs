@@ -53,7 +53,9 @@ pub(crate) struct Progress {
     has_opened: bool,
     /// Once the store has had no room for a rewrite, the run does only what needs none. That may make the room.
     refusal: Option<StoreError>,
-    /// Where earlier runs have found no room. They come last, since others may leave less.
+    /// The run then tries the store's reserve.
+    uses_reserve: bool,
+    /// Where earlier runs have found no room even there. They come last, since others may leave less.
     refused: HashSet<Name>,
 }
 
@@ -63,7 +65,7 @@ impl Progress {
         let listed: HashSet<_> = tenure.segments().iter().map(|it| it.part.name()).collect();
         self.cleared.0.retain(|name, _| listed.contains(name));
         self.seen.retain(|name| !over_all && listed.contains(name));
-        (self.has_opened, self.refusal) = (false, None);
+        (self.has_opened, self.refusal, self.uses_reserve) = (false, None, false);
         if terms(&owner.log.current(), tenure).shortest_retention.is_some() {
             owner.clock.catch_up().await?;
         }
@@ -73,8 +75,9 @@ impl Progress {
     /// Changes the manifest once at most, and returns whether the run goes on. A segment that is missing or damaged is left
     /// for the next run, and is the error once the others are done.
     pub async fn step(&mut self, owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bool, Error> {
-        let (Self { cleared, seen, has_opened, refusal, refused }, segments) = (self, tenure.segments());
-        let may_rewrite = |name: &Name| refusal.is_none() && !refused.contains(name);
+        let (Self { cleared, seen, has_opened, refusal, uses_reserve, refused }, segments) =
+            (self, tenure.segments());
+        let may_rewrite = |name: &Name| refusal.is_none() && !(*uses_reserve && refused.contains(name));
         let run = first_wasteful_run(owner, tenure, &segments, seen, cleared, may_rewrite).await?;
         // Otherwise a delete of one device would have the manifest list all of the history.
         let done = segments.iter().take_while(|segment| seen.contains(&segment.part.name())).count();
@@ -83,7 +86,10 @@ impl Progress {
             return Ok(true);
         }
         let Some((fate, plan)) = run else {
-            if refusal.is_none() && !std::mem::take(refused).is_empty() {
+            if refusal.take_if(|_| !*uses_reserve).is_some() {
+                *uses_reserve = true;
+                return Ok(true);
+            } else if refusal.is_none() && !std::mem::take(refused).is_empty() {
                 return Ok(true);
             }
             let passed_over = segments.iter().filter(|segment| !seen.contains(&segment.part.name()));
@@ -101,16 +107,12 @@ impl Progress {
         let mut outputs = Vec::new();
         if fate == Fate::Rewrite {
             let _turn = owner.upkeep.budget.turns.wait().await;
-            let mut merged = compact::merge(owner, tenure, &inputs, rank, 0).await;
-            if matches!(&merged, Err(Error::Store(error)) if error.is_full()) {
-                let bytes: u64 = inputs.iter().map(|it| it.part.summary.bytes).sum();
-                merged = compact::merge(owner, tenure, &inputs, rank, bytes - bytes / WASTE_SHARE).await;
-            }
-            outputs = match merged {
+            let bytes: u64 = inputs.iter().filter(|_| *uses_reserve).map(|it| it.part.summary.bytes).sum();
+            outputs = match compact::merge(owner, tenure, &inputs, rank, bytes - bytes / WASTE_SHARE).await {
                 Err(Error::Damage(_)) => return Ok(true),
                 Err(Error::Store(error)) if error.is_full() => {
                     *refusal = Some(error);
-                    refused.extend(inputs.iter().map(|it| it.part.name()));
+                    refused.extend(inputs.iter().filter(|_| *uses_reserve).map(|it| it.part.name()));
                     return Ok(true);
                 }
                 merged => merged?,
