@@ -188,6 +188,7 @@ const STANDING_ALONE: &[RecordId] = {
         WRITE_LIMIT,
         ANY_VALUE,
         ASSET_TABLE,
+        INSTANTS,
         VIEW,
         ASSIGN,
         STREAM_PLAN,

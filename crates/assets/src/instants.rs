@@ -5,10 +5,9 @@
 //! it behind when it drops the table.
 
 use windlass_base::DatabaseId;
+use windlass_catalog::records::INSTANTS;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{AssetTable, Change, Database, Record, RecordId, Scope};
-
-const INSTANTS: RecordId = RecordId(32_890);
+use windlass_catalog::{AssetTable, Change, Database, Record, Scope};
 
 /// The positions of those of `table`, which is one of `database`.
 pub fn instants_of(database: &Database, table: &AssetTable) -> Vec<u16> {

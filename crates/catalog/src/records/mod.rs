@@ -259,6 +259,8 @@ pub const COPIED: RecordId = RecordId(32_860);
 pub const REELS: RecordId = RecordId(32_877);
 /// The ID of the manifests that have carried out a deletion.
 pub const PURGED: RecordId = RecordId(32_878);
+/// The ID of which columns of a table without time were declared as instants.
+pub const INSTANTS: RecordId = RecordId(32_890);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -367,6 +369,12 @@ pub const NOTES: &[RecordType] = &[
         name: "PURGED",
         class: Class::Note,
         feature: "the manifests that have carried out a deletion",
+    },
+    RecordType {
+        id: INSTANTS,
+        name: "INSTANTS",
+        class: Class::Note,
+        feature: "the columns that are instants",
     },
 ];
 
