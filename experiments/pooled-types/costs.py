@@ -1,4 +1,4 @@
-"""Two exchanges that are right today. Each attempt of `attempts.patch` breaks one."""
+"""Three exchanges that are right today. Each attempt of `attempts.patch` breaks one at least."""
 
 from cluster import previous, product, up, wait_for
 from messages import DB, NUMERIC, RUN, bound, exchange, message, prepared
@@ -18,11 +18,14 @@ with up("--nodes", "1", "--store-nodes", "1", binary=previous()) as cluster:
     wait_for(
         "the raise", lambda: cluster.command("upgrade", "finalize").returncode == 0
     )
-    exchange(prepared(cluster, pooled, NUMERIC), bound("1.25") + PORTAL + RUN)
+    others = prepared(cluster, pooled, NUMERIC)
+    exchange(others, bound("1.25") + PORTAL + RUN)
     again = exchange(
         prepared(cluster, pooled, NUMERIC), bound("1.25") + RUN, may_fail=True
     )
     print("a pooled client, before and after the upgrade:", shown(told), shown(again))
+    again = exchange(others, bound("1.25") + RUN, may_fail=True)
+    print("the same, on the connection of a newer client:", shown(told), shown(again))
 
     direct = "SELECT n * $1 AS direct FROM meter"
     for value in ["2", "1.25"] * 2:
