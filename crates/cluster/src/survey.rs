@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use windlass_base::{DecodeError, Env, Level, Reader, ShardId, TableId, Writer};
-use windlass_catalog::records::{GATHERED, WORKER_MEANS};
+use windlass_catalog::records::{SLEEP, WORKER_MEANS};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Limits, Member, OrderId, Position};
 use windlass_log::Log;
@@ -34,7 +34,7 @@ const CAPACITY: u8 = 21;
 const REPORT_OF_MEANS: u8 = 22;
 /// Names shards that the receiver is about to get. It answers whether it follows them, once it has caught up or cannot.
 const FOLLOW: u8 = 23;
-/// As `REPORT_OF_MEANS`, with the time awake and the cores first. It needs the level of [`GATHERED`].
+/// As `REPORT_OF_MEANS`, with the time awake and the cores first. It needs the level of [`SLEEP`].
 const REPORT_OF_SLEEP: u8 = 24;
 
 /// No request is needed for correctness, so the steward goes on without an answer after this.
@@ -167,7 +167,7 @@ pub(crate) async fn report(
     is_round: bool,
 ) -> Option<Report> {
     let (asked, decode): (_, fn(&[u8]) -> _) = match level {
-        _ if level >= GATHERED.level() => (REPORT_OF_SLEEP, decode_with_sleep),
+        _ if level >= SLEEP.level() => (REPORT_OF_SLEEP, decode_with_sleep),
         _ if level >= WORKER_MEANS.level() => (REPORT_OF_MEANS, decode_with_means),
         _ => (REPORT, decode_report),
     };

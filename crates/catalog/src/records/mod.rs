@@ -204,7 +204,7 @@ registry! {
     110 WORKER_MEANS   Format                  "reports of a member's means, and following a shard before its move" => Undo::Waiting;
     111 CLAIMS         Format                  "a claim on a limit, and giving it back" => Undo::Waiting;
     112 REPRIEVE       Setting                 "rows that a promotion has hidden" => Undo::Clearing("`windlass undelete` or `--now`, for each that `windlass standby status` lists");
-    113 GATHERED       Format                  "calls that travel together, and what a member says of its work" => Undo::Waiting;
+    113 SLEEP          Format                  "reports of the time that a member sleeps" => Undo::Waiting;
 }
 
 /// The ID of a named hold on the level.
@@ -382,7 +382,7 @@ pub const NOTES: &[RecordType] = &[
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = GATHERED.level();
+const FINISHED_LEVEL: Level = SLEEP.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {
