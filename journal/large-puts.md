@@ -21,6 +21,7 @@ Taking turns halves the tail and costs the large puts little. Smaller parts were
 The rest is best for slots, but leaves about 190 MB a second for large puts, and the utility mix with an undo window needs 130 of those.
 
 A put's last part takes its turn too, which the table's runs did not have. Turns are taken only while slots pass through the process, so a restore or a backup's copy has the whole disk.
+They have since become [one for each process, with a rest after a slow part](writes-seconds.md#what-was-changed).
 
 ## Checkpoints
 
