@@ -95,3 +95,45 @@ In the second, one node took 3.7 cores, the nodes waited longest for cores, and 
 
 The same scene and kind of machine, with a default release build. The first of three runs was cut off after 125 s with no report; in that round the cores waited 1,193 s for their host.
 The others saved 32.2 and 31.1 million points a second, with no failed attempt and no wrong answer, on 14.4 and 13.2 cores. A write's p99 was 46 ms with the disk 60% busy, and 2.0 s with it 79% busy.
+
+## With the first fixes of 0.9.1: bcc3787a
+
+`tools/load/scenes.py traced-burst` now gives these figures. Default release builds of 0.9.0 and of this tree, whose profile was stale, ran in turn on an idle machine of 32 EPYC cores with one disk. No answer was wrong.
+
+| | 0.9.0 | bcc3787a | Limit |
+|---|---|---|---|
+| Million points saved a second, of 32 | 32.2, 32.2, 32.2 | 27.5, 30.3, 24.6 | 28 by the disk, once its buffer is full |
+| Failed attempts | 0, 0, 0 | 27,033; 2,275; 5,289 | 0 |
+| Cores of nodes and store | 12.3, 13.7, 14.4 | 11.8, 12.1, 12.1 | 2.5 |
+| A write, typical, ms | 283, 25, 23 | 2,114; 134; 803 | 2 |
+| Its slowest 1% | 1,630; 95; 74 | 17,957; 2,785; 12,976 | |
+| The last | 2,753; 236; 324 | 27,918; 15,073; 28,443 | |
+| A latest row, typical, ms | 10.2, 11.0, 10.7 | 9.5, 10.7, 11.1 | 0.3 |
+| Its slowest 1% | 163, 56, 56 | 79, 59, 93 | |
+| The last | 496; 1,942; 199 | 191, 122, 200 | |
+
+| Where, in seconds a second, summed over the processes | 0.9.0 | bcc3787a |
+|---|---|---|
+| Nodes on a core | 11.2, 12.0, 12.8 | 10.7, 11.2, 11.3 |
+| Of that, on event loops | 7.9, 9.5, 9.8 | 7.7, 8.7, 8.1 |
+| In large bodies and long requests | 1.6, 0.7, 0.4 | 1.7, 1.3, 1.4 |
+| In flushes, merges and large scans | 1.6, 1.7, 2.4 | 1.1, 1.0, 1.2 |
+| Nodes ready, but waiting for a core | 3.5, 2.6, 2.5 | 3.6, 2.6, 3.3 |
+| The store on a core | 0.9, 1.6, 1.7 | 0.9, 0.9, 0.9 |
+| Writes open | 6,266; 425; 381 | 11,199; 4,078; 9,861 |
+| Of those, in the queue for admission | 149, 0, 0 | 3,462; 205; 1,169 |
+| Slots on their way to the store | 37, 15, 13 | 34, 37, 35 |
+| The disk: GB written | 0.46, 0.47, 0.52 | 0.42, 0.39, 0.39 |
+| The disk: busy, % | 98, 69, 65 | 95, 98, 99 |
+
+Sending is inside the loops' time: the kernel has 18% of the nodes' samples. The rest of a profile is queries 21%, a write at its receiver 19%, the allocator 13%, the memtable 7%, the writer 6% and flushes 3 to 11%.
+
+**A wrong guess: that a fix had slowed the store.** This tree was held up by the disk three times, and 0.9.0 once. So the two ran again in the other order, on another such machine. Then 0.9.0 had a write p99 of 8.4, 6.1 and 2.9 s with
+3,585, 1,884 and 0 failures, and 718bb817 had 1.8, 4.8 and 5.9 s with 0, 5,390 and 56. Both follow the disk, and neither is better.
+
+**Why the last writes were last: the disk is slower than it looks.** Three `dd`s with direct, synced writes of 2 MiB got 2,894 MB/s there for 3 s, then 378 to 450 for 24 s, and then bursts of up to 1,520. The host buffers writes, and throttles when
+its buffer is full. The earlier limit of 0.86 GB/s had measured that buffer. Three copies of the burst need 0.47 to 0.52 GB/s. So a run has a p99 under 100 ms if the buffer lasts, and of seconds if not. [The trace](writes-seconds.md) shows the device itself taking 34 ms for a request of any size.
+
+**A run that the disk holds up takes fewer cores,** since its slots are larger and it saves less. Compare cores only between runs whose disk kept up, or with the store in memory.
+
+**Why the last queries were last** is in [the slowest queries](slowest-queries.md).
