@@ -15,7 +15,7 @@ while queries waited and writes were refused. Flushes are slowest under load, so
 | Preparing | `Steward::prepare` | Flush; at the new level, follow; and only then commit |
 | Following | `shard/src/follower/heir.rs` | The next owner is an heir for the while. It is level once it has read the newest manifests, and all that came meanwhile takes it under a second |
 | The drain | `Session::hand_over` | Waits for its shards while it has the store and somebody can take them |
-| The roll | `Driver::are_shards_home` | Stops with the reason if shards are not home within `--timeout`. A roll back goes on after 40 s, since the release that it leaves may be the reason |
+| The roll | `src/upgrade/roll/rest.rs` | Stops with the reason if shards are not home and level, or a node is not empty, within `--timeout`. A roll back goes on after 40 s, since the release that it leaves may be the reason |
 
 The request to follow is new, and so is the list in the answer to a flush. Below their level the flush stands alone, and has a minute.
 
@@ -60,17 +60,52 @@ One more run failed requests before its roll began. The 16 came within 3 s, whil
 **The cost.** A drain under load takes as long as its flushes: 8 to 16 s for a restart in the last of those runs. A shard that is followed takes two more records in the catalog, for its pin.
 A node whose shards cannot be flushed at an old level takes 90 s to stop, and not 10.
 
+With an optimised build on quiet cores, the cordon and no forced split, [the script holds](bugs/limits-roll_moves_shards_before_their_flush_and_fails_requests.md).
+
+## The roll
+
+It cordons a step's nodes, waits until they are empty, and only then runs its command.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| When the cordon ends | Once the old run has gone | After the restart. A command that waits for `/ready` would wait for good |
+| Under a steward of 0.9.0 or 0.8.1 | No cordon | It forces its moves after 2 s, whereas a node that stops flushes for 10 s first |
+| A command that is killed | Its cordons are in the stored roll | Ending every cordon on `--resume`, which would end the operator's |
+| Cordoning the steward | Its successor moves nothing before its first survey | At once, by the number of shards alone |
+
+## The last timers
+
+| Was | Is |
+|---|---|
+| A troubled home got its next wave after 30 s | It gets none, unless the stand-ins are troubled too. After three surveys the rest get other homes. A stand-in cannot follow its own shard, so it becomes the home only if nobody else is at ease |
+| A next owner that never got level was chosen again | It is the last choice for ten minutes |
+| A split for relief, or an order that an operator wants, was made after 2 or 20 s | But for the case below, it waits a minute for its flush, and is then planned anew. Cancelling after 2 s would never split an owner that is short of CPU |
+| A routine flush could fall between the report and the claim | Its time begins anew with the move's flush |
+
+**Small nodes do need the forced split.** `tools/load/small_nodes.py` ran with 15 nodes and a step to 3 million points a second, side by side with a build that forced none.
+
+| Cores a node, and seed | Forced: saved | Failed attempts | Never forced: saved | Failed attempts |
+|---|---|---|---|---|
+| 0.2, 1 | 75% | 0 | 81% | 52 |
+| 0.2, 2 | 82% | 38 | 82% | 1,133 |
+| 0.2, 3 | 84% | 36 | 82% | 608 |
+| 0.08, 1, which the step does not fit | 35% | | 38% | |
+
+The first run was taken for a draw. With seed 2 the splits came about 10 s later, and with seeds 2 and 3 latency had not recovered 25 s after the step.
+So a split is still made without its flush if that is late, its owner is full, and every shard is at home (`Steward::until_swamped`). None is forced while a node is away or being emptied.
+**That last form has not been measured,** and the second build also had [the new gauge](one-gauge.md), which may be to blame instead.
+
+Seeds from 112,000,000,000 on restart and cordon nodes whose compute takes up to 3 s a job, and allow a new owner 1.5 s of writes to replay.
+They found that an owner named only the shards whose new rows it had fetched, so a thinly written one was not followed. It now fetches once more after the flush.
+
 ## What remains
 
-1. **A split that relieves its owner is still made when its flush is late,** and so is a change of order that an operator wants (`Steward::cut`, `repartition`). Nobody can follow a shard that does not exist yet. Cancelling
-   would be one line, but small nodes take a tenfold step by such splits, so measure that first (`tools/load/small_nodes.py`). Splits do not wait while a node is away, either.
-2. **A stop cannot be cancelled.** After 90 s the node leaves as in a crash. The roll should cordon, wait until the node is empty, and only then restart it. It must undo the cordon if it is cut short, and check first that each shard fits somewhere.
-3. **The pacing of a homecoming is as it was** (`placement/homecoming.rs`), and now feeds the queue. Following shows that a home keeps up with the rows, but not that it can take the requests with cold caches, which is what failed on 150 machines.
-   A troubled home is still offered its next wave after 30 s. To drop that timer, the stand-in must become the home instead, or nothing is tidied for good.
-4. **Below the new level nobody asks whether the new owner has caught up.** It replays what came during the last round of the flush, and the next batch or the roll's next step may begin meanwhile.
-5. **A next owner that never gets level is chosen again,** since its pin makes it the heir. It should be passed over.
-6. **The follower loads no schemas and no segments,** so its first queries are cold. A follower that outgrows its quarter of the memory declines for a minute, and then only a flush can move the shard.
-7. **The simulation's random seeds do not make the assertion,** and have no slow compute. Applying rows takes no time there, so the staged runs count what a new owner replays, and not how long queries wait.
-8. **A node that drains under a steward of another release still flushes by itself first,** since 0.9.0 and 0.8.1 force their moves. That can go once no roll begins at those.
-9. **A homecoming still begins with a flush on the stand-in,** which is the busiest node, while the home is idle. If that fails writes on a quiet machine too, let a home follow at once: that is its patience in `prepare`, and needs the second and fourth rows of the table above solved.
-10. The script has yet to hold on a quiet machine, and nothing here has run on separate machines.
+1. **Nothing checks beforehand that each shard fits somewhere.** A next owner shows that it keeps up with the rows, but not that it can take the requests.
+2. **A stop by Kubernetes or by hand cannot be cancelled.** After 90 s the node leaves as in a crash, and a next owner that never gets level takes 80 of those.
+3. **Below the new level only the roll asks whether the new owner has caught up.** The steward's next batch may begin meanwhile.
+4. **The follower loads no schemas and no segments,** so its first queries are cold. A follower that outgrows its quarter of the memory declines for a minute, and then only a flush can move the shard.
+5. **Splits do not wait while a node is away.** A flush that memory or the stream's writer asks for can still void what was followed.
+6. **The simulation's storms do not make the assertion,** since a fault may delay any claim. Applying rows takes no time there.
+7. **A node that drains under a steward of another release still flushes by itself first.** That can go once no roll begins at 0.9.0 or 0.8.1.
+8. **A homecoming still begins with a flush on the stand-in,** which is the busiest node. That failed nothing in the script, but took about 10 s for each wave.
+9. Nothing here has run on separate machines.

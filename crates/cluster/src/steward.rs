@@ -281,7 +281,13 @@ impl Steward {
     /// Without a flush, each piece would read every slot since the last one from the store.
     async fn cut(&self, cut: Change, urgency: Urgency, beside: &Beside) {
         let (shards, cut) = (taken(&cut), vec![cut]);
-        if self.flush(&self.log.current(), &cut, urgency).await {
+        let catalog = self.log.current();
+        let may_cut = tokio::select! {
+            biased;
+            is_flushed = self.flush(&catalog, &cut, urgency) => is_flushed,
+            () = self.until_swamped(&shards), if urgency == Urgency::Relief => true,
+        };
+        if may_cut {
             self.commit(cut, "splitting a hot shard, or giving a new database its tag").await;
             self.loads.lock().inherit(&self.log.current(), Instant::now());
         }

@@ -163,7 +163,10 @@ impl Shards {
         tenures.retain(|tenure| shards.contains(&tenure.shard.id));
         tenures.iter().for_each(|tenure| tenure.leaving.store(true, Relaxed));
         let _haste = Vec::from_iter(tenures.iter().map(|tenure| tenure.haste.ask()));
-        self.flush_tenures(tenures, spread, |tenure| !tenure.is_flooded()).await;
+        self.flush_tenures(tenures.clone(), spread, |tenure| !tenure.is_flooded()).await;
+        // A few rows wait in their stream for seconds, and their shard would pass for one that needs no following.
+        tenures.retain(|tenure| tenure.live_bytes() == 0);
+        self.fetch(&tenures).await;
     }
 
     /// [`Self::flush`] for every shard, all at once. It also sets each looking for objects that the store has lost.
@@ -222,6 +225,15 @@ impl Shards {
         self.0.tenures()
     }
 
+    async fn fetch(&self, tenures: &[Arc<Tenure>]) {
+        let fetch = async |tenure: &Arc<Tenure>| {
+            if windlass_base::obeys("Flush nothing until replay is done") && tenure.settled().await.is_ok() {
+                let _ = stream::catch_up(&self.0, tenure, Goal::Query).await;
+            }
+        };
+        join_all(tenures.iter().map(|tenure| tenure.env.run(fetch(tenure))).collect::<Vec<_>>()).await;
+    }
+
     /// A hot shard takes many writes while it flushes, and queries would wait for their replay. So it is
     /// flushed again, and each round is shorter than the last.
     async fn flush_tenures(
@@ -233,12 +245,7 @@ impl Shards {
         const MAX_ROUNDS: usize = 3;
         const QUICK_REPLAY_BYTES: usize = 4 << 20;
         tenures.retain(|tenure| is_worth_it(tenure));
-        let fetch = async |tenure: &Arc<Tenure>| {
-            if windlass_base::obeys("Flush nothing until replay is done") && tenure.settled().await.is_ok() {
-                let _ = stream::catch_up(&self.0, tenure, Goal::Query).await;
-            }
-        };
-        join_all(tenures.iter().map(|tenure| tenure.env.run(fetch(tenure))).collect::<Vec<_>>()).await;
+        self.fetch(&tenures).await;
         for round in 0..MAX_ROUNDS {
             self.flush_in_turn(&tenures, if round == 0 { spread } else { Duration::ZERO }).await;
             tenures.retain(|tenure| {

@@ -4,6 +4,7 @@
 //! next owner has little to replay. The old one serves until then, so a timeout cancels a move and never forces it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -13,13 +14,14 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{Incarnation, ShardId};
 use windlass_catalog::records::WORKER_MEANS;
-use windlass_catalog::{Catalog, Change, Member};
+use windlass_catalog::{Catalog, Change, Member, Shard};
 use windlass_peer::{Network, Service};
 
 use super::{Beside, Steward, topology_change};
 use crate::loads::SETTLING_TIME;
 use crate::placement::{Arrivals, Batch, Cause, Planner, Urgency, Wave, shards_due_home};
 use crate::probe::large_ping;
+use crate::strain::Strain;
 use crate::survey::{self, LONG_PATIENCE, MOVE_PATIENCE};
 
 /// The pause before a rescue that could not be committed is planned again.
@@ -189,6 +191,26 @@ impl Steward {
             survey::flush(&*self.node.network, owner, shards, patience)
         });
         !join_all(Vec::from_iter(flushes)).await.contains(&None)
+    }
+
+    /// Returns once the flush of some shards is late and their owner is full, unless some shard is away from its home.
+    ///
+    /// That owner is falling behind a step in the load, so waiting only leaves more to replay. During a roll it has a stand-in's
+    /// load, which passes.
+    pub(super) async fn until_swamped(&self, shards: &[ShardId]) {
+        let is_swamped = || {
+            let catalog = self.log.current();
+            let is_at_home = |it: &Arc<Shard>| {
+                let owner = it.owner.and_then(|owner| catalog.member(owner));
+                owner.is_some_and(|owner| owner.name == it.home && catalog.is_on_duty(owner))
+            };
+            let mut owners = shards.iter().filter_map(|&id| catalog.shard(id)?.owner);
+            catalog.shards().all(is_at_home) && owners.any(|it| self.loads.lock().finds(it, Strain::is_full))
+        };
+        sleep(self.usual_patience(&self.log.current(), shards)).await;
+        while !is_swamped() {
+            sleep(LOOK_EVERY).await;
+        }
     }
 
     /// How long the flush of some shards may take on a sound owner.

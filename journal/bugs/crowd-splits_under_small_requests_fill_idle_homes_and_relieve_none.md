@@ -6,6 +6,10 @@ Found by an independent tester of 0.9.0.
 
 **Cause, as the tester read it.** `Loads::price` in crates/cluster/src/loads.rs books a full owner's time to the points of its shard, as dearness, and `Planner::cuts` in placement/reshape.rs divides the points. But the cost is by the request, and each request has lines for every piece. So each piece costs its owner what the whole did, is found dear in turn, and is split again, until half of the homes are busy. The other nodes' cost triples, since they cut each body.
 
-**Attempts.** None yet.
+**Fix.** The steward [judges a split](../one-gauge.md#splits-in-vain) by the piece that stays with its owner. While that saves under half of what it should, the database is not split again for its dearness, and that does not rise.
 
-**Test.** `tests/bugs/crowd/bug_splits_under_small_requests_fill_idle_homes_and_relieve_none.py`.
+**Attempts.** The first verdict was made anew in each survey, while the dearness went on rising. The script held, but after 40 s one quiet survey let both pieces split eightfold. With the mended one there were 2 shards, and 2.7 nodes' CPU where there had been 2.4.
+
+**Cost.** The one futile split is made, and stays until the load falls.
+
+**Test.** `tests/bugs/crowd/bug_splits_under_small_requests_fill_idle_homes_and_relieve_none.py`. Also `a_split_that_relieves_nobody_is_not_repeated`.
