@@ -88,10 +88,11 @@ It cordons a step's nodes, waits until they are empty, and only then runs its co
 |---|---|---|---|---|
 | 0.2, 1 | 75% | 0 | 81% | 52 |
 | 0.2, 2 | 82% | 38 | 82% | 1,133 |
+| 0.2, 2 again, on a busier machine | 70% | 0 | 68% | 13 |
 | 0.2, 3 | 84% | 36 | 82% | 608 |
 | 0.08, 1, which the step does not fit | 35% | | 38% | |
 
-The first run was taken for a draw. With seed 2 the splits came about 10 s later, and with seeds 2 and 3 latency had not recovered 25 s after the step.
+The first run was taken for a draw. In the second the splits came about 10 s later, and in two runs latency had not recovered 25 s after the step.
 So a split is still made without its flush if that is late, its owner is full, and every shard is at home (`Steward::until_swamped`). None is forced while a node is away or being emptied.
 **That last form has not been measured,** and the second build also had [the new gauge](one-gauge.md), which may be to blame instead.
 
