@@ -30,7 +30,8 @@ async fn check(input: Bytes) {
         Bucket::new(&env, Arc::new(MemoryBackend::default())),
         config::Timing(std::time::Duration::from_secs(1)),
     );
-    let (prober, faulty) = (probe::Prober::start(&env, hub.network("a"), bucket, timing), hub.network("b"));
+    let (prober, faulty) =
+        (probe::Prober::start(&env, hub.network("a"), bucket, || true, timing), hub.network("b"));
     let answer = input.clone();
     faulty.serve(&env, Service::Probe, Arc::new(move |_| std::future::ready(answer.clone())));
     faulty.call(&"a".into(), Service::Probe, input).await.unwrap();

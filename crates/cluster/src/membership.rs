@@ -45,7 +45,9 @@ impl Membership {
     ) -> Arc<Self> {
         let timing = Timing(config.failure_timeout);
         let (gauge, current_at) = (Arc::new(Gauge::new(env)), Mutex::new(Instant::now()));
-        let prober = Prober::start(env, network.unwatched(), bucket.clone(), gauge.clone(), timing);
+        let read = gauge.clone();
+        let prober =
+            Prober::start(env, network.unwatched(), bucket.clone(), move || read.running().is_full(), timing);
         detour::serve(env, &network.unwatched());
         let heartbeat = Heartbeat::new(&bucket, cluster, timing);
         Arc::new(Self { config, timing, bucket, network, prober, heartbeat, gauge, current_at })

@@ -15,7 +15,6 @@ use windlass_peer::{Address, Network, Service};
 
 use crate::config::Timing;
 use crate::detour;
-use crate::gauge::Gauge;
 
 /// The first byte of a ping. Another form needs another number, and a level.
 const PING: u8 = 0;
@@ -89,7 +88,6 @@ pub(crate) struct Prober {
     env: Env,
     network: Arc<dyn Network>,
     bucket: Bucket,
-    gauge: Arc<Gauge>,
     timing: Timing,
     standing: Mutex<Standing>,
     /// The members whose pings have arrived since [`Self::take_callers`].
@@ -110,7 +108,7 @@ impl Prober {
         env: &Env,
         network: Arc<dyn Network>,
         bucket: Bucket,
-        gauge: Arc<Gauge>,
+        is_full: impl Fn() -> bool + Send + Sync + 'static,
         timing: Timing,
     ) -> Arc<Self> {
         let (standing, callers, pings_heard, late) = Default::default();
@@ -118,7 +116,6 @@ impl Prober {
             env: env.clone(),
             network,
             bucket,
-            gauge,
             timing,
             standing,
             callers,
@@ -127,13 +124,11 @@ impl Prober {
         });
         let shared = Arc::downgrade(&prober);
         let handler = move |request: Bytes| {
-            let prober = shared.upgrade();
+            let (prober, says_full) = (shared.upgrade(), request.is_empty() && is_full());
             async move {
                 match (prober, Ping::decode(&request)) {
                     (Some(prober), Ok(ping)) => padded(ping.hold, prober.answer(ping).await.encode()),
-                    (Some(prober), _) if request.is_empty() && prober.gauge.running().is_full() => {
-                        FULL.into()
-                    }
+                    (Some(_), _) if says_full => FULL.into(),
                     _ => Bytes::new(),
                 }
             }
