@@ -353,7 +353,8 @@ fn no_write_waits_for_a_slow_census_because_series_expire() {
     for (seed, stored) in (0..100).zip([LIMIT, 2 * LIMIT].into_iter().cycle()) {
         let mut world = World::new(seed, Faults { is_large: true, stored, ..Faults::default() });
         (0..400).for_each(|_| world.tick(true));
-        for number in 100..125 {
+        // The last write comes after the last expiry, so that no place is left.
+        for number in 100..126 {
             world.send(vec![series(number), series(number + 100)], false);
             (0..45).for_each(|_| world.tick(true));
         }
