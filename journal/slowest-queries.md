@@ -65,4 +65,4 @@ The loops' runs of 3 ms and more are mostly writes of under 512 KiB, which are p
 
 - The beat. A query crosses a resting loop at least three times, so its median stays at 4 to 6 ms, and one slow loop is felt by all.
 - The racks' slow seconds were the 16th and the 22nd. A block makes a tile of each 16 rows and grows by halves, and all racks do so in the same second. That this is the cause is a guess.
-- Brightwater's 5 ms needs shorter polls for writes, or fewer hops. [Referring to the writer](pushed-scans.md#referring-queries-in-a-small-cluster) has as many.
+- Brightwater's 5 ms needs shorter polls for writes, or fewer hops. [Referring to the writer](pushed-rows.md#referring-queries-in-a-small-cluster) has as many.
