@@ -82,7 +82,7 @@ It cordons a step's nodes, waits until they are empty, and only then runs its co
 | A split for relief, or an order that an operator wants, was made after 2 or 20 s | But for the case below, it waits a minute for its flush, and is then planned anew. Cancelling after 2 s would never split an owner that is short of CPU |
 | A routine flush could fall between the report and the claim | Its time begins anew with the move's flush |
 
-**Small nodes do need the forced split.** `tools/load/small_nodes.py` ran with 15 nodes and a step to 3 million points a second, side by side with a build that forced none.
+**Small nodes may need the forced split.** `tools/load/small_nodes.py` ran with 15 nodes and a step to 3 million points a second, side by side with a build that forced none.
 
 | Cores a node, and seed | Forced: saved | Failed attempts | Never forced: saved | Failed attempts |
 |---|---|---|---|---|
@@ -94,7 +94,8 @@ It cordons a step's nodes, waits until they are empty, and only then runs its co
 
 The first run was taken for a draw. In the second the splits came about 10 s later, and in two runs latency had not recovered 25 s after the step.
 So a split is still made without its flush if that is late, its owner is full, and every shard is at home (`Steward::until_swamped`). None is forced while a node is away or being emptied.
-**That last form has not been measured,** and the second build also had [the new gauge](one-gauge.md), which may be to blame instead.
+**That has not removed the failures.** In one run with seed 2 it saved 76% against 66%, and failed 707 attempts against none. That build also had [one credit](one-credit.md), and both had [the new gauge](one-gauge.md).
+So the cause is not known, and the forced split may not be needed after all. Try the gauge by itself next.
 
 Seeds from 112,000,000,000 on restart and cordon nodes whose compute takes up to 3 s a job, and allow a new owner 1.5 s of writes to replay.
 They found that an owner named only the shards whose new rows it had fetched, so a thinly written one was not followed. It now fetches once more after the flush.
