@@ -111,3 +111,8 @@ They found that an owner named only the shards whose new rows it had fetched, so
 7. **A node that drains under a steward of another release still flushes by itself first.** That can go once no roll begins at 0.9.0 or 0.8.1.
 8. **A homecoming still begins with a flush on the stand-in,** which is the busiest node. That failed nothing in the script, but took about 10 s for each wave.
 9. Nothing here has run on separate machines.
+
+## A true roll from 0.9.0
+
+Ten nodes of 0.9.0 under `windlass up` carried the wind fleet at 3 million points a second (`windlass-load mix --attach`). `upgrade roll --binary` then took nodes and store to 0.9.1 in 109 s, and the upgrade was finalized while the load went on.
+No request failed, no answer was wrong, and 50 million points were audited. These were debug builds on a busy machine, so its write p99 of 32 ms says little.
