@@ -112,7 +112,12 @@ They found that an owner named only the shards whose new rows it had fetched, so
 8. **A homecoming still begins with a flush on the stand-in,** which is the busiest node. That failed nothing in the script, but took about 10 s for each wave.
 9. Nothing here has run on separate machines.
 
-## A true roll from 0.9.0
+## A true roll from each release
 
-Ten nodes of 0.9.0 under `windlass up` carried the wind fleet at 3 million points a second (`windlass-load mix --attach`). `upgrade roll --binary` then took nodes and store to 0.9.1 in 109 s, and the upgrade was finalized while the load went on.
-No request failed, no answer was wrong, and 50 million points were audited. These were debug builds on a busy machine, so its write p99 of 32 ms says little.
+Ten nodes under `windlass up` carried the wind fleet at 3 million points a second for 170 s (`windlass-load mix --attach`). `upgrade roll --binary` took nodes and store to 0.9.1, and the upgrade was finalized while the load went on.
+These were debug builds on a busy machine, one run each, so the latencies say little.
+
+| From | The roll, s | Failed | Wrong | Million points audited | A write's p99, ms |
+|---|---|---|---|---|---|
+| 0.9.0 | 109 | 0 | 0 | 50 | 32 |
+| 0.8.1 | 108 | 0 | 0 | 67 | 20 |

@@ -137,3 +137,44 @@ its buffer is full. The earlier limit of 0.86 GB/s had measured that buffer. Thr
 **A run that the disk holds up takes fewer cores,** since its slots are larger and it saves less. Compare cores only between runs whose disk kept up, or with the store in memory.
 
 **Why the last queries were last** is in [the slowest queries](slowest-queries.md).
+
+## After the round of speed work: e6bf58d9
+
+With [the wider profile and LTO](cold-code.md#a-wider-profile-and-optimising-at-the-link), [wide rows](wide-rows.md), [verdicts without a task and fewer slots](cost-of-a-call.md), [the store's pacing](writes-seconds.md), [the credit](one-credit.md) and
+[the gauge](one-gauge.md). The profile was trained before all of those, so it is stale for what they changed. The method is the last section's, with 0.9.0 first in each round. [Performance](../docs/performance.md#writing) has the scenes' figures.
+
+| In the burst | 0.9.0 | e6bf58d9 | Limit |
+|---|---|---|---|
+| A write, typical, ms | 113, 126, 130 | 631, 41, 342 | 2 |
+| The last | 3,949; 10,551; 2,802 | 19,268; 1,147; 20,709 | |
+| A latest row, typical, ms | 10.2, 11.0, 12.0 | 7.6, 8.4, 7.6 | 0.3 |
+| Its slowest 1% | 54, 67, 180 | 61, 45, 71 | |
+| The last | 319; 181; 2,359 | 138, 647, 856 | |
+| Nodes on a core, in seconds a second | 11.2, 10.7, 13.2 | 9.9, 10.1, 9.9 | 2.5 with the store |
+| Of that, on event loops | 8.0, 7.8, 9.8 | 6.8, 8.1, 7.0 | |
+| In large bodies and long requests | 1.4, 1.4, 1.6 | 1.8, 0.9, 1.7 | |
+| In flushes, merges and large scans | 1.7, 1.5, 1.7 | 1.0, 0.9, 0.9 | |
+| Nodes ready, but waiting for a core | 2.7, 2.5, 4.2 | 3.3, 2.3, 3.4 | |
+| The store on a core | 0.9, 0.9, 1.3 | 0.9, 1.3, 1.0 | |
+| Writes open | 3,371; 4,183; 3,356 | 9,512; 1,384; 7,233 | |
+| Of those, in the queue for admission | 28, 113, 124 | 1,547; 1; 354 | |
+| Slots on their way to the store | 34, 34, 39 | 31, 17, 35 | |
+| The disk: GB written | 0.42, 0.40, 0.40 | 0.42, 0.48, 0.43 | 0.4 |
+| The disk: busy, % | 97, 98, 99 | 99, 81, 99 | |
+
+**The targets for cores are met for the wind fleet,** by the medians and narrowly: 0.85 times through a roll, and 0.76 and 0.79 on 150 nodes. 0.9.0's first roll was unusually dear, and its best run against our worst is 0.93. Most of the roll's gain is the build's.
+
+**Every target of the burst is missed.** The one run whose disk nearly kept up took 11.9 cores, where two such runs of 0.9.0 on another machine took 13.7 and 14.4.
+
+**With the disk full, this tree saved less than 0.9.0 from the same bytes a second,** 28.5 and 29.9 million points against 30.6 to 31.5, and failed more. bcc3787a did too. In the swapped order no such gap showed, and runs of one build differ by more,
+so it may be the order. But it is not ruled out, and was not traced. Flushes that go on while slots wait, the credit, and the moment at which a verdict reports a queue are the suspects. A disk with a fixed limit, by `blkio`, would settle it.
+
+**Not measured on this tree:** the step, overload and the catch-up, beyond the runs in the two files on credit and the gauge; and large queries with the new build.
+
+### What stands in the way
+
+| Of | What | The measurement |
+|---|---|---|
+| The writes' p99, and the failures | One disk for three copies. Only fewer bytes in slots and segments, or more disks, would help | 0.4 GB/s for `dd`, and 0.5 needed |
+| 8 cores | A flat profile of cold code: 20,000 requests a second each pass through HTTP, admission, a peer and the store | No function but the allocator, copies and the parser has 1%. Fuller or slower loops save 7 to 11%, and double the queries' p99 ([the attempts](recent-blocks.md)) |
+| The queries' p99 | Four hops, each of which waits for a loop or a core, and the racks' catch-up | [The trace](slowest-queries.md) |
