@@ -18,5 +18,7 @@ USES = {
     "shift": ("SELECT min(n) FROM flow WHERE tz(time, 'Europe/Oslo') >= {}", "DATE '2025-03-02' + interval '6 hours'", 29),
 }
 WAYS = {"map": "(map(['a'], [{}]))['a']", "arrays_zip": "arrays_zip([{}], [1])[1]['1']"}
-cases = [Case(f"{use}, {way}", sql.format(form.format(time)), sql.format(time), [(right,)]) for use, (sql, time, right) in USES.items() for way, form in WAYS.items()]
+cases = [
+    Case(f"{use}, {way}", sql.format(form.format(time)), sql.format(time), [(right,)]) for use, (sql, time, right) in USES.items() for way, form in WAYS.items()
+]
 judge(FLOW, cases)
